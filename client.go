@@ -16,6 +16,7 @@ type Client struct {
 	// local is nil without Options.Local.
 	local   *local.Reader
 	observe func(Observation)
+	noting  *token.Noting
 	// shared is set only in the copy that Session.On makes, so that other sessions need no room for it.
 	shared *token.Session
 }
@@ -27,7 +28,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("freshet: connect: %w", err)
 	}
-	c := &Client{observe: options.Observe}
+	c := &Client{observe: options.Observe, noting: new(token.Noting)}
 	if options.Local == "" {
 		c.dispatcher, err = dispatch.Start(ctx, settings)
 	} else {

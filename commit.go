@@ -35,6 +35,7 @@ func (s *Session) Commit(ctx context.Context, tx pgx.Tx, keys ...string) error {
 // cover ends a commit, whose token the session gains.
 func (s *Session) cover(token string, err error) error {
 	if err == nil {
+		s.noting().Note(s.tokens())
 		if err = s.tokens().Add(token); err != nil {
 			err = fmt.Errorf("%w: %w", ErrNoToken, err)
 		}

@@ -29,7 +29,7 @@ type sessionKey struct{}
 // WithSession returns a context that carries a session.
 func WithSession(ctx context.Context, session *Session) context.Context {
 	if session != nil {
-		ctx = token.WithSession(ctx, session.tokens())
+		ctx = token.WithInsides(ctx, token.Insides{Session: session.tokens(), Noting: session.noting()})
 	}
 	return context.WithValue(ctx, sessionKey{}, session)
 }

@@ -46,6 +46,13 @@ func (s *Session) tokens() *token.Session {
 	return &s.state
 }
 
+func (s *Session) noting() *token.Noting {
+	if s.client == nil {
+		return nil
+	}
+	return s.client.noting
+}
+
 // Token returns all that the session has to remember, as ASCII text that is safe in an HTTP
 // header. Each read drops what is old enough for every read to reflect, so it can become empty.
 func (s *Session) Token() string { return s.tokens().Text() }
@@ -85,5 +92,6 @@ func (s *Session) GetManyAsync(ctx context.Context, keys []string, each ManyCall
 }
 
 func (s *Session) request(mode read.Mode) dispatch.Request {
+	s.noting().Note(s.tokens())
 	return dispatch.Request{Mode: mode, Session: s.tokens()}
 }

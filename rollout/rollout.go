@@ -9,12 +9,15 @@ package rollout
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"math"
 	"sync/atomic"
 	"time"
 
 	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/token"
 )
 
 // bound is how stale a plain read may be.
@@ -63,6 +66,10 @@ func New(client *freshet.Client, options Options) (*Rollout, error) {
 	r.SetSample(options.Sample)
 	if err := r.SetShare(options.Share); err != nil {
 		return nil, err
+	}
+	if len(options.Primaries) > 0 {
+		insides := token.InsidesFrom(freshet.WithSession(context.Background(), client.NewSession()))
+		insides.Noting.Start(func() keyspace.Badge { return r.primaries.shards[0].runs.last().badge })
 	}
 	return r, nil
 }

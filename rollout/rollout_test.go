@@ -297,3 +297,23 @@ func TestNoClockSendsASessionToAReplicaEarly(t *testing.T) {
 		t.Errorf("it read the %s after %v, and then in another process the %s", got, time.Since(began), elsewhere)
 	}
 }
+
+func TestAReadBesideTheRolloutAlsoKeepsItsSessionOffTheReplicas(t *testing.T) {
+	fake, r := start(t, rollout.Options{})
+	session := fake.Client.NewSession()
+	if _, err := session.Get(t.Context(), "trips:2"); err != nil {
+		t.Fatal(err)
+	}
+	if got, _ := status(t, r, session.Token(), server); got != "primary" {
+		t.Errorf("it then got the %s's row", got)
+	}
+}
+
+func TestAKeyThatNodesDoNotServeIsNoSignOfALoss(t *testing.T) {
+	const ofEarlierRun = "f1.0.100001.3753688897.16b3748"
+	fake, r := start(t, rollout.Options{})
+	fake.Fail("trips:1", freshet.ErrInvalid)
+	if _, next := status(t, r, ofEarlierRun, server); !strings.Contains(next, ofEarlierRun) {
+		t.Errorf("the write has left the token unjudged: %q", next)
+	}
+}

@@ -30,22 +30,13 @@ func (r *Rollout) sessionOf(ctx context.Context) *session {
 	if user == nil || len(r.primaries.shards) == 0 {
 		return nil
 	}
-	tokens, store := token.SessionFrom(ctx), r.primaries.store(ctx)
+	tokens, store := token.InsidesFrom(ctx).Session, r.primaries.store(ctx)
 	s := &session{Rollout: r, reader: user.On(r.client), tokens: tokens, held: tokens.Begin(), store: store}
 	s.notes, s.mark = tokens.Notes(store)
 	return s
 }
 
-// note records what answers the read. It is the latest note, even if another process's clock is ahead.
-func (s *session) note(from token.Source) {
-	at := time.Now()
-	for other, last := range s.notes {
-		if next := last.Add(time.Millisecond); token.Source(other) != from && next.After(at) {
-			at = next
-		}
-	}
-	s.tokens.Note(s.store, from, at)
-}
+func (s *session) note(from token.Source) { s.tokens.NoteNow(s.store, from) }
 
 // justLeftFreshet is a guess by the clocks of two processes. If it is wrong, a query runs twice or needlessly on the primary.
 func (s *session) justLeftFreshet() bool {
@@ -112,9 +103,11 @@ func (s *session) confirm(ctx context.Context, key string, parts []token.Part) e
 	// The nodes may now drop a part that a replica still lacks.
 	s.note(token.FromPrimary)
 	_, err := s.reader.GetStrict(ctx, key)
-	switch gone := errors.Is(err, freshet.ErrUnavailable) || errors.Is(err, freshet.ErrClosed) || errors.Is(err, freshet.ErrInvalid); {
+	switch gone := errors.Is(err, freshet.ErrUnavailable) || errors.Is(err, freshet.ErrClosed); {
 	case err == nil || errors.Is(err, freshet.ErrWriteLost):
 		return err
+	case errors.Is(err, freshet.ErrInvalid):
+		return nil // Nodes promise nothing of this key. The parts stay, for the read of another.
 	case gone && unanswered == nil && s.share.now() < Ready:
 		// At 0 the nodes may never be back, and the session has to go on.
 		s.drop(orphans)

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -72,6 +73,38 @@ func (s *Session) Note(store keyspace.Badge, from Source, at time.Time) {
 	s.holdings().addNotes(newNote(IncarnationOf(0)|Incarnation(store)<<sourceBits|Incarnation(from), at))
 }
 
+// NoteNow is Note for an answer that is about to be given. It becomes the latest, even if another process's clock is ahead.
+func (s *Session) NoteNow(store keyspace.Badge, from Source) {
+	at := time.Now()
+	s.mu.Lock()
+	for _, part := range s.holdings().notes {
+		if next := noteTime(part).Add(time.Millisecond); next.After(at) {
+			at = next
+		}
+	}
+	s.mu.Unlock()
+	s.Note(store, from, at)
+}
+
+// Noting belongs to a client. Once that has a rollout, all its sessions' reads and writes leave notes, and not only those through the rollout.
+type Noting struct {
+	store atomic.Pointer[func() keyspace.Badge]
+}
+
+// Start is given what names the store.
+func (n *Noting) Start(store func() keyspace.Badge) {
+	if n != nil {
+		n.store.Store(&store)
+	}
+}
+
+// Note notes a read or a write, if noting has started.
+func (n *Noting) Note(s *Session) {
+	if n != nil && n.store.Load() != nil {
+		s.NoteNow((*n.store.Load())(), FromPrimary)
+	}
+}
+
 func newNote(name Incarnation, at time.Time) Part {
 	return Part{Shard: noteShard, Badge: keyspace.LeastBadge, Epoch: rand.N[keyspace.Epoch](1e13), Incarnation: name, Position: wal.Position{LSN: wal.LSN(at.UnixMilli())}, Key: []byte(NoKey)}
 }
@@ -101,15 +134,21 @@ func (h *holdings) takeNotes(text string) string {
 	return string(Append(nil, slices.DeleteFunc(parts, func(p Part) bool { return p.IsNote() })))
 }
 
-type sessionKey struct{}
-
-// WithSession returns a context that carries a session, for the client's other packages.
-func WithSession(ctx context.Context, s *Session) context.Context {
-	return context.WithValue(ctx, sessionKey{}, s)
+// Insides are what the client's other packages need of one of its sessions.
+type Insides struct {
+	Session *Session
+	Noting  *Noting
 }
 
-// SessionFrom returns the session that a context carries, or nil.
-func SessionFrom(ctx context.Context) *Session {
-	s, _ := ctx.Value(sessionKey{}).(*Session)
-	return s
+type insidesKey struct{}
+
+// WithInsides returns a context that carries them.
+func WithInsides(ctx context.Context, insides Insides) context.Context {
+	return context.WithValue(ctx, insidesKey{}, insides)
+}
+
+// InsidesFrom returns those that a context carries.
+func InsidesFrom(ctx context.Context) Insides {
+	insides, _ := ctx.Value(insidesKey{}).(Insides)
+	return insides
 }
