@@ -77,6 +77,7 @@ func TestNamesAndAddressesComeFromTheEnvironmentOrFlags(t *testing.T) {
 }
 
 func TestMistakesOfARollout(t *testing.T) {
+	own := tlstest.New(t)
 	for text, want := range map[string]string{
 		"advertise: ${FRESHET_TEST_UNSET}:7400":                       "FRESHET_TEST_UNSET is not set",
 		"advertise: $POD_IP:7400":                                     "advertise: must be HOST:PORT",
@@ -85,18 +86,19 @@ func TestMistakesOfARollout(t *testing.T) {
 		"auth: {read: [x, f], fill: f, admin: a}":                     "auth.fill: is the same as auth.read",
 		"auth: {metrics: m}":                                          "auth.read: is missing",
 		"tls: " + tlstest.Until(t, time.Now().Add(-time.Hour)).YAML(): "tls.cert: expired on",
-		withServerName("tls: "+tlstest.New(t).YAML(), "other"):        "tls.server_name: is not among",
-		"database:\n  password: *Hunter2":                             "line 4: a value that starts with *",
-		"database: {password: a,Hunter2}":                             "unknown key;",
-		"database:\n  password: {Hunter2}":                            "unknown key;",
-		"database:\n  password: {Hunter2: x}":                         "unknown key;",
-		"database:\n  password: {env: Hunter2}":                       "env must name",
-		"database:\n  password: !Hunter2":                             "database.password",
-		"database:\n  password: &Hunter2":                             "database.password",
-		"database:\n  password: @Hunter2":                             "line 4",
-		"database:\n  password: [Hunter2]":                            "database.password",
-		"tls: {cert: c, key: '-----BEGIN PRIVATE KEY----- Hunter2'}":  "tls",
-		"tls: {key: k, cert: '-----BEGIN PRIVATE KEY----- Hunter2'}":  "not its content",
+		fmt.Sprintf("tls: {cert: %q, key: %q, ca: %q}", own.Cert, own.Key, tlstest.New(t).Cert): "tls.cert: is not accepted under tls.ca",
+		withServerName("tls: "+tlstest.New(t).YAML(), "other"):                                  "tls.server_name: is not among",
+		"database:\n  password: *Hunter2":                                                       "line 4: a value that starts with *",
+		"database: {password: a,Hunter2}":                                                       "unknown key;",
+		"database:\n  password: {Hunter2}":                                                      "unknown key;",
+		"database:\n  password: {Hunter2: x}":                                                   "unknown key;",
+		"database:\n  password: {env: Hunter2}":                                                 "env must name",
+		"database:\n  password: !Hunter2":                                                       "database.password",
+		"database:\n  password: &Hunter2":                                                       "database.password",
+		"database:\n  password: @Hunter2":                                                       "line 4",
+		"database:\n  password: [Hunter2]":                                                      "database.password",
+		"tls: {cert: c, key: '-----BEGIN PRIVATE KEY----- Hunter2'}":                            "tls",
+		"tls: {key: k, cert: '-----BEGIN PRIVATE KEY----- Hunter2'}":                            "not its content",
 	} {
 		_, err := config.Parse("f.yaml", []byte(store+text))
 		if err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "Hunter2") {

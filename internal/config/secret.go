@@ -136,9 +136,33 @@ func (d *document) tls(setting string, f *tlsFile, server bool) *tls.Config {
 		var err error
 		if config.RootCAs, err = LoadCA(d.resolve(f.CA)); err != nil {
 			d.fail(setting+".ca", err.Error())
+		} else if err := VerifyOwn(config, ""); server && err != nil {
+			d.fail(setting+".cert", "is not accepted under "+setting+".ca: "+err.Error()+"; list its authority there, and any intermediate ones after the certificate")
 		}
 	}
 	return config
+}
+
+// VerifyOwn fails unless a client with the same settings would accept their certificate at a host, if that is given.
+func VerifyOwn(config *tls.Config, host string) error {
+	if len(config.Certificates) == 0 || config.Certificates[0].Leaf == nil {
+		return nil
+	}
+	own, between := config.Certificates[0], x509.NewCertPool()
+	for _, encoded := range own.Certificate[1:] {
+		intermediate, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			return err
+		}
+		between.AddCert(intermediate)
+	}
+	// The certificate's own dates have a check of their own.
+	at := time.Now()
+	if at.After(own.Leaf.NotAfter) || at.Before(own.Leaf.NotBefore) {
+		at = own.Leaf.NotAfter
+	}
+	_, err := own.Leaf.Verify(x509.VerifyOptions{DNSName: host, Roots: config.RootCAs, Intermediates: between, CurrentTime: at})
+	return err
 }
 
 // withoutPath leaves out the name of a file that was not found, since a key may have been pasted in its place.

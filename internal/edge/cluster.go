@@ -64,7 +64,8 @@ func (s *Server) redirect(slot keyspace.Slot) string {
 	holders := preferred(m.Serving(slot), func(node int) bool { return s.avoids(m.Nodes[node].ID) })
 	self, listed := m.Index(s.self())
 	candidate := listed && m.Nodes[self].State != placement.Joining
-	if len(holders) == 0 || listed && m.Serves(self, slot) || !candidate && !s.in(warning) {
+	stopping := s.in(warning) || !listed && s.referral.expected.Load()
+	if len(holders) == 0 || listed && m.Serves(self, slot) || !candidate && !stopping {
 		return slotMoving
 	}
 	return moved(slot, m.Nodes[holders[0]])

@@ -135,7 +135,7 @@ func (s *connection) step(now clock.Instant, input []byte) {
 	s.collect()
 
 	noMoreRequests := s.inputEnded && !s.paused
-	if noMoreRequests || s.server.in(finishing) && (s.frames == nil || s.waiting == 0) {
+	if noMoreRequests || s.server.in(finishing) && (s.frames == nil || s.waiting == 0) || s.server.referral.dismisses(s) {
 		s.ending = true
 	}
 	if s.ending || s.backlog.len() == 0 {

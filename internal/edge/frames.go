@@ -63,7 +63,7 @@ func (s *connection) announce() {
 		}
 		s.frames.told, s.frames.cluster = current, cluster
 	}
-	if !s.frames.warned && s.server.in(warning) {
+	if !s.frames.warned && (s.server.in(warning) || s.server.referral.begun.Load()) {
 		s.frames.warned = true
 		s.out.Buf = wire.AppendEmpty(s.out.Buf, wire.KindDrain)
 	}

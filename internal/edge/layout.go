@@ -80,7 +80,7 @@ func withEachZone(m *placement.Map, listed, holders []int) []int {
 }
 
 // teams returns each node's team. Nodes that serve the same slots are dealt into teams of at least two,
-// which have a node in each zone as far as the numbers allow.
+// each with a node in every zone. A small zone's nodes are named in several.
 func teams(m *placement.Map) [][]int {
 	served := make([]keyspace.SlotSet, len(m.Nodes))
 	for first := keyspace.Slot(0); first < keyspace.Slots; first += placement.GroupSlots {
@@ -101,7 +101,8 @@ func teams(m *placement.Map) [][]int {
 			dealt[i%len(dealt)] = append(dealt[i%len(dealt)], node)
 		}
 		for i, node := range nodes {
-			teamOf[node] = dealt[i%len(dealt)]
+			team := i % len(dealt)
+			teamOf[node] = withEachZone(m, slices.Clip(dealt[team]), slices.Concat(slices.Concat(dealt[team:]...), nodes))
 		}
 	}
 	return teamOf

@@ -110,6 +110,7 @@ type Server struct {
 
 	phase    atomic.Int32
 	stranded atomic.Bool
+	referral referral
 	counters counters
 	gauge    gauge
 	// buffers and waits bound the memory of all connections together.

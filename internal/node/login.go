@@ -21,7 +21,7 @@ const loginRetry = time.Second
 //  1. A roll brings a wrong password. Each new node is fed by the old keepers, and turns ready.
 //  2. The roll goes on, until no node is left that can log in.
 //
-// A shard that is silent, or that nobody serves, holds up no node.
+// So does a shard that it cannot reach, but only for as long as others serve it. An outage holds up no node.
 type login struct {
 	mu sync.Mutex
 	// refusals is nil until the first try has ended.
@@ -32,6 +32,8 @@ type loginRefusal struct {
 	err error
 	// served stays set, so that an outage does not let the roll go on.
 	served bool
+	// silent says that no member answered. That may be the start of an outage.
+	silent bool
 }
 
 // tryLogins runs until the node is active.
@@ -69,9 +71,11 @@ func (l *login) note(shards []keyspace.Shard, logins []doctor.Login) {
 	for i, shard := range shards {
 		switch last := l.refusals[shard]; {
 		case logins[i].Refusal != nil:
-			next[shard] = loginRefusal{logins[i].Refusal, last.served}
-		case !logins[i].Accepted && last.err != nil:
+			next[shard] = loginRefusal{err: logins[i].Refusal, served: last.served}
+		case !logins[i].Accepted && last.err != nil && !last.silent:
 			next[shard] = last
+		case logins[i].Silence != nil:
+			next[shard] = loginRefusal{err: logins[i].Silence, silent: true}
 		}
 	}
 	l.refusals = next
@@ -86,9 +90,12 @@ func (n *node) loginObstacle() string {
 		return "it is still trying its login to PostgreSQL"
 	}
 	for _, shard := range slices.Sorted(maps.Keys(l.refusals)) {
-		r := l.refusals[shard]
-		why := fmt.Sprintf("other nodes serve shard %d, which refuses this one's login: %v; correct database.password and reload, or check pg_hba.conf, and that the role has CONNECT and REPLICATION", shard, r.err)
-		if !r.served && int(shard) < len(statuses) && statuses[shard].Fresh {
+		r, fresh := l.refusals[shard], int(shard) < len(statuses) && statuses[shard].Fresh
+		if r.silent && fresh {
+			return fmt.Sprintf("other nodes serve shard %d, which this one cannot reach: %v; check its URLs and the network", shard, r.err)
+		}
+		why := fmt.Sprintf("other nodes serve shard %d, which refuses this one's login: %v; correct database.password or the URL and reload, or check pg_hba.conf, and that the role has CONNECT and REPLICATION", shard, r.err)
+		if !r.served && fresh {
 			r.served = true
 			l.refusals[shard] = r
 			n.logger.Error("this node is not ready: " + why)

@@ -35,8 +35,8 @@ import (
 	"github.com/freshet/freshet/internal/reactor"
 )
 
-// stopTimeout bounds a clean stop: the handover, then the last waiting reads.
-const stopTimeout = 15 * time.Second
+// stopTimeout bounds a clean stop: the handover, the referral of stock clients, then the last waiting reads.
+const stopTimeout = 15*time.Second + edge.ReferTime
 
 type node struct {
 	id      placement.NodeID
@@ -136,7 +136,7 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 	defer n.sharePasts()()
 	n.follow(n.cluster.View())
 
-	forwarder := forward.New(forward.Options{Addr: cfg.Advertise, Config: n.config})
+	forwarder := forward.New(forward.Options{Addr: cfg.Advertise, Topology: n.placement.Load, Config: n.config})
 	defer forwarder.Close()
 	n.edge = edge.New(edge.Options{
 		Cache: reader{n.cache, n.ticker}, Loop: loop, Self: cfg.Name, Topology: n.placement.Load, Forward: forwarder.Read, Heard: n.serves, LostKeepers: n.cache.LostKeepers, AfterBatch: n.mesh.Flush,
@@ -170,9 +170,11 @@ func (n *node) leave(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, stopTimeout)
 	defer cancel()
 	n.logger.Info("handing over before stopping")
-	if err := n.cluster.Leave(ctx); err != nil && !errors.Is(err, context.Canceled) {
-		n.logger.Warn("the handover did not finish; the other holders will carry this node's slots", "error", err)
-	}
+	n.edge.Refer(ctx, func() {
+		if err := n.cluster.Leave(ctx); err != nil && !errors.Is(err, context.Canceled) {
+			n.logger.Warn("the handover did not finish; the other holders will carry this node's slots", "error", err)
+		}
+	})
 	n.edge.Drain(ctx)
 }
 

@@ -1,9 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"slices"
 
@@ -47,7 +49,7 @@ func (n *node) reload(ctx context.Context, publish cluster.Publish) (outcome adm
 	next, needRestart, err := old.Reread()
 	if err == nil {
 		// A file that the others reject may be another cluster's.
-		err = n.tryCredentials(ctx, old, next)
+		err = errors.Join(checkCertificate(old, next), n.tryCredentials(ctx, old, next))
 	}
 	if err != nil {
 		ignore("the whole file", err)
@@ -89,6 +91,21 @@ func (n *node) reload(ctx context.Context, publish cluster.Publish) (outcome adm
 		outcome.Took = append(outcome.Took, store)
 	}
 	return outcome
+}
+
+// checkCertificate fails if the old certificate is accepted at one of the node's addresses, and the new one would not be.
+func checkCertificate(old, next *config.Node) error {
+	if old.TLS == nil || next.TLS == nil {
+		return nil
+	}
+	for _, addr := range []string{next.Advertise, next.PeerAdvertise, next.HTTPAdvertise} {
+		host, _, _ := net.SplitHostPort(addr) // The file's check has parsed it.
+		err := config.VerifyOwn(next.TLS, cmp.Or(next.TLS.ServerName, host))
+		if err != nil && config.VerifyOwn(old.TLS, cmp.Or(old.TLS.ServerName, host)) == nil {
+			return fmt.Errorf("tls.cert would be rejected at %s: %w", addr, err)
+		}
+	}
+	return nil
 }
 
 // tryCredentials fails if a running node would no longer accept this one.

@@ -12,7 +12,7 @@ from redis.cluster import ClusterNode, LoadBalancingStrategy, RedisCluster
 settings, *addresses = sys.argv[1:]
 options = {
     "defaults": {},
-    "tuned": {"socket_timeout": 1.5, "socket_connect_timeout": 0.5},
+    "tuned": {"socket_timeout": 1.5, "socket_connect_timeout": 0.5, "dynamic_startup_nodes": False},
     "replicas": {"load_balancing_strategy": LoadBalancingStrategy.ROUND_ROBIN, "protocol": 3},
     "secured": {"password": os.getenv("PASSWORD"), "ssl": True, "ssl_ca_certs": os.getenv("CERTIFICATE")},
 }[settings]

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/node/admin"
 )
@@ -62,4 +64,35 @@ func TestARefusedLoginKeepsANodeJoiningButAnOutageDoesNot(t *testing.T) {
 	eventually(t, c.newNode("refused-like-all").ready)
 	s.Primary().Kill()
 	eventually(t, c.newNode("unanswered").ready)
+}
+
+func TestANodeThatCouldNotTakeOverFromTheOthersIsNotReady(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, async)
+	s := c.shards[0]
+	right, nowhere := slices.Clone(s.listed), pgshard.TierURLAt(c.freeAddr())
+	slipped := map[string]*node{}
+	for name, slip := range map[string]func(m *listing, isPrimary bool){
+		"primary": func(m *listing, isPrimary bool) {
+			if isPrimary {
+				m.fillURL = strings.Replace(m.url, "//"+pgshard.TierRole, "//nobody", 1)
+			}
+		},
+		"database": func(m *listing, _ bool) { m.fillURL = inDatabase(t, m.url, "none") },
+		"address":  func(m *listing, _ bool) { m.fillURL = nowhere },
+	} {
+		s.listed = slices.Clone(right)
+		for i := range s.listed {
+			slip(&s.listed[i], i == 0)
+		}
+		slipped[name] = c.newNode(name)
+	}
+	for name, n := range slipped {
+		eventually(t, func() error {
+			var status admin.Status
+			err := n.fetch("/v1/status", &status)
+			check(t, complain(!status.Ready, "the node with a slip in its %s is ready", name))
+			return cmp.Or(err, complain(status.Uptime > 4*bound && strings.Contains(status.Unwelcome, "other nodes serve"), "%s says %q", name, status.Unwelcome))
+		})
+	}
 }

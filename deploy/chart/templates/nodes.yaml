@@ -31,7 +31,7 @@ spec:
         checksum/config: {{ include "freshet.file" . | sha256sum | quote }}
         {{- with .Values.podAnnotations }}{{ toYaml . | nindent 8 }}{{ end }}
     spec:
-      # A node takes up to 15 s to hand its work over and stop.
+      # A node takes up to 23 s to hand its work over and stop.
       terminationGracePeriodSeconds: 30
       automountServiceAccountToken: false
       enableServiceLinks: false

@@ -93,6 +93,9 @@ func (d *Dispatcher) chooseAmong(v *view, c *call, worst health, big bool) (best
 	if d.near.ID != "" {
 		divided = 1 // a local reader's misses must reach its own node
 	}
+	if far := slices.IndexFunc(holders[:min(divided, len(holders))], func(n *node) bool { return n.distance > holders[0].distance }); far > 0 {
+		divided = far
+	}
 	for i, n := range holders {
 		if divided > 1 && i < divided {
 			n = holders[(i+int(c.slot))%divided]
@@ -129,7 +132,7 @@ func (d *Dispatcher) slow(c *conn) bool {
 // relieves reports whether a read should go to a standby, rather than to the connection that it has been offered to.
 //
 // Reads that leave home lose their shared packets. If it is the network that is slow, those packets slow it further.
-// So the standby must have lately been twice as quick, unless the read would be held, or the client fills packets to several nodes.
+// So the standby must have lately been twice as quick, unless the read would be held, or the client fills packets to several nodes of its zone.
 func (d *Dispatcher) relieves(standby, from *conn) bool {
 	a, b := &standby.window, &from.window
 	switch {
@@ -137,7 +140,7 @@ func (d *Dispatcher) relieves(standby, from *conn) bool {
 		return false
 	case b.load() == full:
 		return a.load() < full || a.held < b.held
-	case d.spread.nodes > 1 && a.load() < b.load():
+	case d.spread.nodes > 1 && a.load() < b.load() && standby.node.distance <= max(from.node.distance, sameZone):
 		return true
 	}
 	standby.used = true // so that it is pinged often

@@ -168,3 +168,18 @@ func TestOnASlowNetworkACallIsFirstLookedAtWhenItsHedgeIsDue(t *testing.T) {
 		t.Errorf("the first look came after %v, and the hedge was due after %v", d.now-time.Hour, due-time.Hour)
 	}
 }
+
+func TestABusyClientDividesItsKeysOnlyWithinItsZone(t *testing.T) {
+	d := newDispatcher(Options{}.withDefaults())
+	defer d.stop()
+	attachPair(d)
+	d.spread = spread{nodes: 2, divideUntil: time.Hour}
+	holders := d.views[0].holdersOf(0)
+	for second, want := range map[distance]int{sameZone: 2, otherZone: 1} {
+		holders[0].distance, holders[1].distance = sameZone, second
+		used := map[*conn]bool{d.choose(&call{query: query{slot: 0}}, silent): true, d.choose(&call{query: query{slot: 1}}, silent): true}
+		if len(used) != want || !used[holders[0].main] {
+			t.Errorf("with the second node at distance %d, it used %d", second, len(used))
+		}
+	}
+}

@@ -17,6 +17,7 @@ import (
 	"github.com/freshet/freshet/internal/client/link"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/edge"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/model/token"
 )
@@ -25,6 +26,8 @@ import (
 type Options struct {
 	// Addr is any node's address, such as this node's own.
 	Addr string
+	// Topology, if set, has the nodes to ask if that one does not answer, as when it is stopping.
+	Topology func() *placement.Map
 	// Config has the read secrets and the authorities, which a reload may change.
 	Config *config.Live
 }
@@ -32,7 +35,8 @@ type Options struct {
 // Forwarder connects on first use, so a cluster whose clients route their own keys pays nothing
 // for it. It is safe for concurrent use.
 type Forwarder struct {
-	options dispatch.Options
+	options  dispatch.Options
+	topology func() *placement.Map
 
 	mu     sync.Mutex
 	client *dispatch.Dispatcher
@@ -41,7 +45,7 @@ type Forwarder struct {
 
 // New returns a forwarder, which must be closed.
 func New(options Options) *Forwarder {
-	return &Forwarder{options: dispatch.Options{Seeds: []string{options.Addr}, Link: link.Options{Choices: options.choices}}}
+	return &Forwarder{topology: options.Topology, options: dispatch.Options{Seeds: []string{options.Addr}, Link: link.Options{Choices: options.choices}}}
 }
 
 // choices has every secret, since other nodes may not have the newest yet, or the oldest any more.
@@ -117,6 +121,14 @@ func (f *Forwarder) connect(ctx context.Context) (client *dispatch.Dispatcher, e
 	}
 	if f.client == nil {
 		f.client, err = dispatch.Start(ctx, f.options)
+	}
+	if err != nil && f.topology != nil {
+		others := f.options
+		others.Seeds = nil
+		for _, node := range f.topology().Nodes {
+			others.Seeds = append(others.Seeds, node.Addr)
+		}
+		f.client, err = dispatch.Start(ctx, others)
 	}
 	return f.client, err
 }

@@ -141,3 +141,17 @@ func TestAHolderTellsAForwardersClientsApart(t *testing.T) {
 		clients = append(clients, first)
 	}
 }
+
+func TestANodeThatNoLongerListensForwardsThroughTheOthers(t *testing.T) {
+	f := forwarderTo(t, "secret")
+	others := placement.New([]placement.Node{{ID: "node0", Addr: f.options.Seeds[0], State: placement.Active}})
+	own, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = own.Close()
+	f.options.Seeds, f.topology = []string{own.Addr().String()}, func() *placement.Map { return others }
+	if got := f.Read(t.Context(), []string{"row:1"}, "", cache.Bounded, read.Behalf{}, anyRow); string(got[0].Row) != "{}" {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -2,9 +2,13 @@ package doctor
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
+	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
@@ -20,13 +24,18 @@ const (
 	invalidAuthorization = "28"
 	// insufficientPrivilege is the SQLSTATE for a role without CONNECT or REPLICATION.
 	insufficientPrivilege = "42501"
+	noSuchDatabase        = "3D000"
+
+	// stragglerWait is how long the other members have once one has accepted.
+	stragglerWait = time.Second
 )
 
-// Login is what a shard says to a node's credentials. It is zero if no member answers.
+// Login is what a shard says to a node's credentials. Just one of its fields is set.
 type Login struct {
+	// Accepted says that a member accepts them, and none refuses them.
 	Accepted bool
-	// Refusal is set if a member refuses them, and none accepts them.
-	Refusal error
+	// Refusal is that of any member, and Silence says why none could be asked.
+	Refusal, Silence error
 }
 
 // TryLogins returns a Login for each of some shards.
@@ -44,27 +53,35 @@ func TryLogins(ctx context.Context, node string, spec config.Spec, shards []keys
 func tryLogin(ctx context.Context, node string, members []postgres.Target) Login {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var accepted atomic.Bool
-	var group errgroup.Group
-	for _, target := range members {
+	outcomes := make([]error, len(members))
+	var tries sync.WaitGroup
+	for i, target := range members {
 		target.Node = node
-		group.Go(func() error {
-			err := logIn(ctx, target)
-			if refusesLogin(err) {
-				return err
+		tries.Go(func() {
+			if outcomes[i] = logIn(ctx, target); outcomes[i] == nil {
+				outcomes[i] = logInForFills(ctx, target)
 			}
-			if err == nil {
-				accepted.Store(true)
-				cancel()
+			if outcomes[i] == nil {
+				time.AfterFunc(stragglerWait, cancel)
 			}
-			return nil
 		})
 	}
-	refusal := group.Wait()
-	if accepted.Load() {
+	tries.Wait()
+	if i := slices.IndexFunc(outcomes, refusesLogin); i >= 0 {
+		return Login{Refusal: outcomes[i]}
+	} else if slices.Contains(outcomes, nil) {
 		return Login{Accepted: true}
 	}
-	return Login{Refusal: refusal}
+	return Login{Silence: errors.Join(outcomes...)}
+}
+
+func logInForFills(ctx context.Context, target postgres.Target) error {
+	member := target.Config()
+	if member.FillURL == "" || member.FillURL == member.URL {
+		return nil
+	}
+	_, err := describe(ctx, target, member.FillURL)
+	return err
 }
 
 // logIn takes one of the member's few WAL senders only if the role seems unfit to stream. A managed service may allow that in its own way.
@@ -92,6 +109,9 @@ func refusesLogin(err error) bool {
 	if _, strange := errors.AsType[catalog.StrangeRole](err); strange {
 		return true
 	}
+	if errors.As(err, new(*tls.CertificateVerificationError)) || errors.As(err, new(x509.UnknownAuthorityError)) {
+		return true
+	}
 	refusal, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && (strings.HasPrefix(refusal.Code, invalidAuthorization) || refusal.Code == insufficientPrivilege)
+	return ok && (strings.HasPrefix(refusal.Code, invalidAuthorization) || refusal.Code == insufficientPrivilege || refusal.Code == noSuchDatabase)
 }

@@ -1,0 +1,22 @@
+# J210: A roll failed stock clients' reads
+
+## Found by
+An independent tester (a model).
+
+## How it showed
+With its defaults, go-redis failed about one read in 100 at a stopped node's address.
+
+## Cause
+It fetches a new map only after a `MOVED`, and a stopping node sent those for 0.25 s.
+
+## Fix
+A node that has stock clients ends their connections as before, but goes on listening for 8 s, and redirects whoever comes back.
+To keep the old connections open was rejected: a client that is not in cluster mode would get `MOVED` for all that time, where a new connection through a Service leads it to another node.
+
+No length helps a client that sends the node nothing meanwhile, and refreshes its map only when it is used. The manual has the settings for that.
+
+## Cost
+Such a node takes 8 s longer to stop.
+
+## Test
+`TestANodeThatHasLeftStillAnswersAStockClientWithAnOldMap`.
