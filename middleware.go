@@ -71,6 +71,10 @@ func (c *Client) middleware(next http.Handler, setsCookies bool) http.Handler {
 		stamped := &tokenWriter{ResponseWriter: w, request: r, session: session, replaces: received, setsCookies: setsCookies}
 		if setsCookies {
 			stamped.cookies = session.takeCookies(r)
+		}
+		// The caller may have joined the report of a loss with a response that still had the lost part.
+		session.tokens().Return(token.Sent{}, "")
+		if setsCookies {
 			// A service behind a reverse proxy looks only at the header.
 			r, received = r.Clone(r.Context()), session.tokens().Carry().Text
 			r.Header.Set(TokenHeader, received)

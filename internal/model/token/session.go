@@ -107,11 +107,10 @@ func (s *Session) Add(text string) error {
 		return ErrTooLong
 	}
 	s.hold(text)
-	s.held.openReported()
 	return nil
 }
 
-// Return takes the token with which another service answered one from Carry.
+// Return takes a token that has come over HTTP, in place of one from Carry. Unlike Add, it does not bring back a loss that was reported.
 func (s *Session) Return(sent Sent, next string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -142,3 +142,11 @@ func TestNotesReachOtherServicesButNoNode(t *testing.T) {
 		t.Errorf("%q has the notes %v", resumed.Text(), own)
 	}
 }
+
+func TestALostPartThatIsAddedAgainIsReportedAgain(t *testing.T) {
+	s := holding(t, at100)
+	s.Forget(s.Begin(), nil)
+	if err := s.Add(at100); err != nil || s.Text() != at100 {
+		t.Errorf("the session has %q, %v", s.Text(), err)
+	}
+}
