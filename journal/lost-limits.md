@@ -3,6 +3,8 @@
 [K4](bugs/K4.md) and [returned-log](bugs/returned-log.md) each have cases that are still wrong. **None of them is impossible to fix.** What can be proved is narrower:
 no change to the nodes' rules alone fixes one without making another history wrong. A fix needs new evidence, and not to collect it is a choice.
 
+[The notes of runs](bugs/D208.md) are such evidence, and came after this page. They tell the second pair apart, and the first unless the copy is from the middle of U and its server then crashes.
+
 ## What the argument assumes
 
 1. A verdict depends only on the token, and on what nodes have been told of runs: for each run that answered a probe, its server's address, start time and timeline history, where it began, and its positions when probed.

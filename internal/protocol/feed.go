@@ -54,6 +54,8 @@ type Poll struct {
 	Astray []string
 	// Alone repeats what either keeper has seen of a time with no quorum. This one may have been paused throughout.
 	Alone Alone
+	// Noted tells which of the primary's notes the node has.
+	Noted origin.NoteStamp `codec:"ignorable"`
 }
 
 // Opinion is how a node finds the shard's other keeper, beside the one that it polls.

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/freshet/freshet/internal/model/origin"
@@ -34,6 +35,11 @@ type Run struct {
 	Idle Idle    `json:",omitzero"`
 
 	Restored Restored `json:",omitzero"`
+	// Recovery is as in origin.Note, and NextXID as in Incarnation.
+	Recovery origin.Recovery `codec:"ignorable" json:",omitempty"`
+	NextXID  origin.XID      `codec:"ignorable" json:",omitempty"`
+	// Named is how far a node is known to have served the log in its name. Changed is where it was seen to have a commit to a cached table, or its note.
+	Named, Changed wal.LSN `codec:"ignorable" json:",omitempty"`
 }
 
 // Restored says that a dump had replaced the database's contents by a position of a run, and gave them a heritage. It is zero if none has.
@@ -56,14 +62,21 @@ type Idle struct {
 	Through wal.LSN
 }
 
+// HasWritten reports whether a commit of the run itself has been seen.
+func (r *Run) HasWritten() bool { return r.Changed > r.Start.Replayed }
+
 // Is reports whether two accounts are of the same run.
 func (r *Run) Is(other *Run) bool { return r.Booted == other.Booted && r.History.Equal(other.History) }
 
 // Learn takes in another account of the same run, and reports whether that had news.
 func (r *Run) Learn(other *Run) bool {
 	wrote, kept, held, safe, twin := r.Wrote, r.Kept, r.Held, r.Safe, r.Twin
-	restored := r.Restored
+	restored, further := r.Restored, other.Named > r.Named || other.Changed > r.Changed
+	r.Named, r.Changed = max(r.Named, other.Named), max(r.Changed, other.Changed)
 	r.Twin, r.Restored = max(twin, other.Twin), restored.Join(other.Restored)
+	if r.Recovery = cmp.Or(r.Recovery, other.Recovery); held < other.Held {
+		r.Recovery, r.NextXID = cmp.Or(other.Recovery, r.Recovery), other.NextXID
+	}
 	idler := other.Idle.Through > r.Idle.Through
 	if idler {
 		r.Idle = other.Idle
@@ -75,7 +88,7 @@ func (r *Run) Learn(other *Run) bool {
 		r.Safe = max(safe, other.Safe)
 	}
 	r.Start, r.Held, r.Wrote, r.Kept = r.Start.Min(other.Start), max(held, other.Held), wrote.Min(other.Wrote), kept.Min(other.Kept)
-	return r.Wrote != wrote || r.Kept != kept || r.Held != held || r.Safe != safe || r.Twin != twin || idler || r.Restored != restored
+	return r.Wrote != wrote || r.Kept != kept || r.Held != held || r.Safe != safe || r.Twin != twin || idler || further || r.Restored != restored
 }
 
 // Lineage is what nodes tell each other, through the keepers, of the runs before the present one. So a node that

@@ -33,6 +33,8 @@ type Remains struct {
 	Runs    []Run
 	Booted  origin.ServerTime
 	Segment wal.LSN
+	// Notes are those of that run.
+	Notes []origin.Note `json:",omitempty"`
 	// Recorded is when it was put in etcd, by the clock of a node, or zero.
 	Recorded origin.ServerTime `json:",omitempty"`
 }
@@ -58,8 +60,9 @@ func (r *Remains) SaysAsMuch(other *Remains) bool {
 	sameRun := func(a, b Run) bool {
 		sameCuts := a.Start == b.Start && a.Wrote == b.Wrote && a.Kept == b.Kept && a.UpgradedTo == b.UpgradedTo && (a.Twin == 0) == (b.Twin == 0) && a.Restored == b.Restored
 		sameQuorum := a.Safe == b.Safe || a.History.Equal(r.History) && max(a.Safe, b.Safe) != wal.Never
-		return a.Is(&b) && sameCuts && sameQuorum && a.Heritage == b.Heritage && (a.Held == b.Held || a.Booted == r.Booted)
+		return a.Is(&b) && sameCuts && sameQuorum && a.Heritage == b.Heritage && a.Recovery == b.Recovery && a.HasWritten() == b.HasWritten() && (a.Held == b.Held || a.Booted == r.Booted)
 	}
 	sameBuckets := r.Epoch == other.Epoch && r.Emptied == other.Emptied && slices.Equal(r.Abandoned, other.Abandoned)
-	return sameBuckets && r.Added == other.Added && r.Booted == other.Booted && r.History.Equal(other.History) && slices.EqualFunc(r.Runs, other.Runs, sameRun)
+	sameNotes := origin.StampOfNotes(r.Notes) == origin.StampOfNotes(other.Notes)
+	return sameBuckets && sameNotes && r.Added == other.Added && r.Booted == other.Booted && r.History.Equal(other.History) && slices.EqualFunc(r.Runs, other.Runs, sameRun)
 }

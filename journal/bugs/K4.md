@@ -1,5 +1,8 @@
 # K4: A lost write can get no LOST (partly open)
 
+The notes of [D208](D208.md) have since closed most of this. One history is still open: a copy from the middle of a run is restored, writes only uncached tables past the token, and crashes, all unseen.
+It takes a record of each write. `TestARestoreFromTheMiddleOfARunAndACrashThatNoNodeSawAreReported` is expected to fail. The rest of this page is from before the notes.
+
 ## Found by
 The manual listed it as an exception.
 
@@ -89,5 +92,5 @@ Each node sends its list of runs to each keeper once a second. A shard's account
 
 ## Test
 `TestARestoreThatNodesSeeOnlyAfterACheckpointIsReported` and `TestNodesTellNewOnesOfALoss`. Both got the old row before the fix, as did `TestALossIsReportedAfterAllNodesHaveRestarted`. The simulator fails with the flaws `hearsay` and `accounts`.
-Expected to fail: `TestARestoreAndARestartThatNoNodeSawAreReported` and `TestAWriteOnATwinThatNoKeeperSawIsLost`. These break an assumption: `TestARestoreOfAWriteThatHasLeftTheTokenIsReported`,
+These break an assumption: `TestARestoreOfAWriteThatHasLeftTheTokenIsReported`,
 `TestALoneNodeThatStartsAfterAShardsRemovalReportsWhatItHadLost`, and the lone node of `TestARecoveryToBeforeTheBadgeWasDrawnIsReportedByNewNodes`.

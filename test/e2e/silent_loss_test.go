@@ -57,7 +57,7 @@ func TestARestoreAndARestartThatNoNodeSawAreReported(t *testing.T) {
 	s.exec(padding)
 	s.restart(s.Primary())
 	c.start(1)
-	knownbug.Expect(t, "K4", c.untold(c.resume(loser), "trips:1"))
+	check(t, c.untold(c.resume(loser), "trips:1"))
 }
 
 func TestAnAsynchronousCommitThatWasReadOutlivesACrash(t *testing.T) {
@@ -108,4 +108,18 @@ func TestAReaderHearsOfARestoreThoughTheLogLastRestedAtASegmentsEnd(t *testing.T
 	c.nodes[0].Resume()
 	c.follows("trips:1", tripRow(1, 0))
 	c.isToldOnce(reader, "trips:1", tripRow(1, 0))
+}
+
+func TestARestoreFromTheMiddleOfARunAndACrashThatNoNodeSawAreReported(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	s := c.shards[0]
+	copied := s.copyRunning(s.Primary())
+	loser := c.tokenOf(s.Primary(), 1, 1)
+	s.restoreFrom(copied, s.Primary())
+	s.exec(padding)
+	s.Primary().Kill()
+	check(t, s.Primary().Start(t.Context()))
+	c.start(1)
+	knownbug.Expect(t, "K4", c.untold(c.resume(loser), "trips:1"))
 }

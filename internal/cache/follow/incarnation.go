@@ -53,6 +53,7 @@ type logIdentity struct {
 // that fed it may be gone, and their successors know nothing of what came before.
 func (s *Shard) adoptLog(now clock.Instant, report *protocol.Report) bool {
 	before := s.incarnation
+	s.next.Lineage.Serve(max(s.next.Applied, s.reach), s.lastCommit)
 	if theirs := &report.Incarnation; s.next.Applied <= before.Held || theirs.Booted == before.Booted && theirs.Seen > before.Seen {
 		s.followed = min(s.next.Applied, before.Held)
 	}
@@ -62,6 +63,9 @@ func (s *Shard) adoptLog(now clock.Instant, report *protocol.Report) bool {
 	}
 	if adopted && s.isCurrentRun(report) {
 		s.verifiedRuns.note(report.VerifiedRuns)
+	}
+	if notes := report.Incarnation.Notes; len(notes) > 0 && s.isCurrentRun(report) && report.Incarnation.Seen >= s.incarnation.Seen {
+		s.incarnation.Notes = notes
 	}
 	s.retrace(before)
 	if adopted && report.Overrun.LSN != 0 && s.next.Lineage.Overran(report.Overrun) {
@@ -118,7 +122,7 @@ func (s *Shard) adoptIncarnation(now clock.Instant, report *protocol.Report) boo
 		}
 		s.noteWhole(theirs.Held)
 		if theirs.Seen > ours.Seen {
-			ours.Astray, ours.Member, ours.Heritage = theirs.Astray, theirs.Member, theirs.Heritage
+			ours.Astray, ours.Member, ours.Heritage, ours.NextXID = theirs.Astray, theirs.Member, theirs.Heritage, theirs.NextXID
 			if ours.Unquorate == wal.Never {
 				ours.Unquorate = theirs.Held // The keeper may not have seen the time without a quorum.
 			}
@@ -201,7 +205,11 @@ func (s *Shard) adoptRestart(now clock.Instant, report *protocol.Report) bool {
 	switch {
 	case ours.Booted == 0 || flaw.On(flaw.Continuity):
 	case theirs.Continues == ours.Booted && theirs.Witnessed >= s.next.Applied && theirs.Inherited >= max(s.followed, ours.Supplied):
+		s.next.Lineage.Serve(wal.Never, s.lastCommit) // Other nodes may go on in the old run's name for any time.
 	case s.next.Solo || noWitness || now.Sub(s.pendingAt) > witnessPatience:
+		if theirs.Start(report.History).Lacks(s.next.Applied) && theirs.Witnessed < s.next.Applied {
+			s.next.Lineage.Retract()
+		}
 		s.undone = ours.Booted
 		s.noteNewRun(now, true)
 		s.rewind(now, report.History, 0)
@@ -306,7 +314,8 @@ func (s *Shard) retrace(before protocol.Incarnation) {
 	if changed {
 		g.Follow(now)
 	}
-	if g.Advance(fresh.Progress{Held: now.Held, Seen: now.Seen, Unquorate: now.Unquorate, Durable: s.mostDurable, Heritage: now.Heritage, Twin: now.Twin, Idle: s.idle.Idle}); changed {
+	changed = g.Heed(now.Notes, now.Heritage) || changed
+	if g.Advance(fresh.Progress{Held: now.Held, Seen: now.Seen, Unquorate: now.Unquorate, Durable: s.mostDurable, Heritage: now.Heritage, Twin: now.Twin, NextXID: now.NextXID, Idle: s.idle.Idle}); changed {
 		s.publish()
 	}
 }

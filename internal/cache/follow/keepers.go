@@ -251,6 +251,7 @@ func (ks *Keepers) pollKeeper(now clock.Instant, k *Link, need wal.LSN) {
 func (ks *Keepers) newPoll(now clock.Instant, k *Link, need wal.LSN) *protocol.Poll {
 	poll := &protocol.Poll{Sent: now, Facts: ks.shard.Facts.Version(), Drops: ks.shard.drops, Applied: ks.shard.next.Applied, Need: need, Prove: ks.shard.next.ByPrimary, ScoutFrom: ks.shard.next.ScoutFrom()}
 	poll.Astray, poll.Alone = ks.shard.incarnation.Astray, ks.shard.incarnation.Alone()
+	poll.Noted = ks.shard.next.Lineage.Noted()
 	poll.Gap, poll.WritersEnded = ks.gap(k), ks.shard.writersEnded
 	if k.pulse.await(now); need == 0 {
 		k.pulse.poll(now)

@@ -33,19 +33,6 @@ func (g *Lineage) HasTwoLogsAt(at wal.LSN) bool {
 	return slices.ContainsFunc(g.runs, func(r run) bool { return r.discardedAt(g.history, at) })
 }
 
-// branchBefore returns where a restore parted the logs that have a position, or Never if only one is known.
-func (g *Lineage) branchBefore(at wal.Position) wal.LSN {
-	branch := wal.Never
-	for i := range g.runs {
-		r := &g.runs[i]
-		sameTimeline := r.History.System == g.history.System && r.History.Timeline == at.Timeline
-		if sameTimeline && at.LSN <= r.Held && r.discardedAt(r.History, at.LSN) {
-			branch = min(branch, r.Wrote.Replayed)
-		}
-	}
-	return branch
-}
-
 // cutOverlaps finds the restores that no one node saw both sides of. Two runs that wrote at the same positions have different logs.
 func (g *Lineage) cutOverlaps() {
 	for n := range g.runs {

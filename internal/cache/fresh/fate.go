@@ -46,9 +46,9 @@ func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 	} else if r == nil {
 		return v.judgeStranger(part, arrived)
 	}
-	seam := r.Kept
+	seam, cut := r.seam(part.Exact), r.Kept
 	if part.Exact {
-		seam = r.Wrote
+		cut = r.Wrote
 	}
 	end := min(r.shared, seam.Replayed, r.suspected.Replayed)
 	switch {
@@ -63,7 +63,7 @@ func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 	case at.LSN > r.shared && flaw.On(flaw.Undone) && v.Quorum:
 		return foreign, end
 	case at.LSN > r.shared && r.UpgradedTo != 0 && r.History.System != v.History.System,
-		at.LSN <= r.shared && !seam.Lacks(at.LSN) && r.suspected.Lacks(at.LSN):
+		at.LSN <= r.shared && !cut.Lacks(at.LSN) && seam.Min(r.suspected).Lacks(at.LSN):
 		// The node may have missed what others saw: the rollback of that upgrade, or the end of the last run.
 		return lostIf(v.confirmed(max(arrived, g.Conferred))), end
 	case at.LSN > r.shared || seam.Lacks(at.LSN):
@@ -107,36 +107,32 @@ func (g *Lineage) surelyHas(r *run, lsn wal.LSN) bool {
 	return !r.Wrote.Min(r.suspected).Lacks(lsn) && g.twinFork(r.History.Timeline) == wal.Never
 }
 
-// judgeStranger is judge for a part that names no run, or one that the node does not know. That may be a later one.
+// judgeStranger is judge for a part that names no run, or one that the node does not know. It is kept only if the database's
+// notes have that run. Otherwise it is lost, once no later run has answered and the other nodes have had their say.
 func (v *View) judgeStranger(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 	g, at := &v.Lineage, part.Position
 	fork, onHistory := v.History.End(at.Timeline)
+	kept := onHistory && (at.LSN <= fork || v.Quorum && v.failedOver(at.Timeline)) || v.Quorum && flaw.On(flaw.Undone)
 	verdict := lostIf(v.confirmed(arrived) && g.progress.Seen >= arrived)
-	if at.LSN < g.Restored().At {
+	switch n := g.noteOf(part.Incarnation); {
+	case at.LSN < g.Restored().At:
 		return verdict, 0
-	}
-	if part.Exact && onHistory {
-		if r := g.writerOf(at.LSN); r != nil && (at.LSN <= fork || r.History.Timeline == at.Timeline) {
-			return verdict, min(fork, r.Start.Replayed)
+	case part.Incarnation == 0, !part.Exact && part.Badge != v.Badge:
+		// It names no run, or no store. Only its position can tell, and timelines start at 1.
+		if kept || at.Timeline == 0 || at.Timeline > v.History.Timeline {
+			return foreign, fork
 		}
-	}
-	// A run that no node saw may have been another copy, where a restore or a twin has already left two logs.
-	if branch := min(g.branchBefore(at), g.twinFork(at.Timeline)); part.Exact && branch != wal.Never {
-		return verdict, min(fork, branch)
-	}
-	upgraded := v.mayPrecedeUpgrade(part)
-	switch {
-	case part.Exact && onHistory && at.LSN < v.History.Start(at.Timeline) && !upgraded:
-		return verdict, 0 // Its timeline was given up, and another has taken the number.
-	case onHistory && at.LSN <= fork:
-	case at.Timeline > v.History.Timeline && upgraded:
-	case v.Quorum && (onHistory && v.failedOver(at.Timeline) || flaw.On(flaw.Undone)):
-	case part.Exact:
-		return verdict, fork
-	case at.Timeline > 0 && at.Timeline < v.History.Timeline: // timelines start at 1
 		return lostIf(v.confirmed(arrived)), fork
+	case n < 0, g.notes[n].Replaced, n > 0 && g.notes[n-1].Replaced && at.LSN < g.notes[n].Began:
+	case g.notes[n].Upgraded && at.LSN <= g.notedEnd(n) && v.mayPrecedeUpgrade(part):
+		return foreign, fork
+	case !g.notes[n].Upgraded && kept && min(at.LSN, fork) <= g.notedEnd(n):
+		return foreign, fork
 	}
-	return foreign, fork
+	if kept && !v.confirmed(g.Conferred) {
+		return doubtful, fork
+	}
+	return verdict, fork
 }
 
 // mayPrecedeUpgrade reports whether a part can be from before an upgrade, which goes back to timeline 1 and takes up the log well past the old one's end.
@@ -147,17 +143,6 @@ func (v *View) mayPrecedeUpgrade(part *token.Part) bool {
 		return part.Position.LSN+v.Lineage.segment() < v.History.Forks[0].LSN
 	}
 	return part.Position.LSN+v.Lineage.segment() < v.Lineage.Resumed()
-}
-
-// writerOf returns the run that is known to have written the log just before a position, if any. No other can have flushed it.
-func (g *Lineage) writerOf(lsn wal.LSN) *run {
-	for i := range g.runs {
-		r := &g.runs[i]
-		if r.Start.Lacks(lsn) && (g.isCurrent(i) || lsn <= min(r.Held, r.shared, r.Wrote.Replayed) && !g.upgraded(r)) {
-			return r
-		}
-	}
-	return nil
 }
 
 // failedOver reports whether nothing shows that the history lost acknowledged writes when it left a timeline.

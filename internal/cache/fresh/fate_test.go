@@ -33,6 +33,14 @@ func begins(history wal.History, next protocol.Incarnation, held wal.LSN) event 
 
 func advances(progress Progress) event { return func(v *View) { v.Lineage.Advance(progress) } }
 
+// noted gives the current run's database the notes of some earlier ones.
+func noted(earlier ...origin.Note) event {
+	return func(v *View) {
+		own := v.Lineage.runs[len(v.Lineage.runs)-1]
+		v.Lineage.Heed(append(earlier, origin.Note{Booted: own.Booted, Began: own.Start.Replayed}), 0)
+	}
+}
+
 func forkAt(lsn wal.LSN, targeted ...wal.Timeline) wal.History {
 	return wal.History{System: 1, Timeline: 2, Forks: []wal.Position{{Timeline: 1, LSN: lsn}}, Targeted: targeted}
 }
@@ -83,14 +91,14 @@ func TestTheFateOfAWritersToken(t *testing.T) {
 		"past a failover into a lapse":            {[]event{advances(Progress{Unquorate: 550}), failOver}, firstRun, 1, 540, lost},
 		"past a fork that discarded durable log":  {[]event{advances(Progress{Durable: 550}), failOver}, firstRun, 1, 540, lost},
 		"past a recovery's target":                {[]event{recovery}, firstRun, 1, 600, lost},
-		"past a recovery's target, at a new node": {[]event{newNode, recovery}, firstRun, 1, 600, lost},
-		"past a quorum's failover, at a new node": {[]event{newNode, failOver}, firstRun, 1, 600, foreign},
+		"past a recovery's target, at a new node": {[]event{newNode, recovery, noted(origin.Note{Booted: firstRun})}, firstRun, 1, 600, lost},
+		"past a quorum's failover, at a new node": {[]event{newNode, failOver, noted(origin.Note{Booted: firstRun})}, firstRun, 1, 600, foreign},
 		"past a restore":                          {[]event{restore}, firstRun, 1, 400, lost},
-		"past a restore, at a new node":           {[]event{newNode, restore}, firstRun, 1, 400, lost},
+		"past a restore, at a new node":           {[]event{newNode, restore, noted(origin.Note{Booted: firstRun})}, firstRun, 1, 400, lost},
 		"past a restore and a failover":           {[]event{restore, failOver}, firstRun, 1, 400, lost},
 		"of an unseen run, a restore and restart": {[]event{restore, restart}, unseenRun, 1, 400, lost},
 		"of an unseen run, where one was cut":     {[]event{begins(original, protocol.Incarnation{Booted: secondRun, Resumed: 200}, 300), again(original, 440)}, unseenRun, 1, 400, lost},
-		"of an unseen run before a restart":       {[]event{restore, restart}, unseenRun, 1, 750, foreign},
+		"of an unseen run before a restart":       {[]event{restore, restart, noted(origin.Note{Booted: unseenRun, Began: 700})}, unseenRun, 1, 750, foreign},
 		"past a restore, by the word of others":   {[]event{restore, restart, told}, firstRun, 1, 750, lost},
 		"with no quorum, by the word of others":   {[]event{noQuorum, failOver, told}, firstRun, 1, 600, lost},
 		"past a restore that was seen late":       {[]event{seenLate}, firstRun, 1, 400, lost},

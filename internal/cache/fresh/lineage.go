@@ -23,6 +23,8 @@ type Lineage struct {
 	Current  token.Incarnation
 	start    wal.Seam
 	progress Progress
+	// notes are the current run's, if its set-up keeps any.
+	notes []origin.Note
 	// astray names the replicas that have another log than the primary from astrayFrom on, under the same
 	// timeline number. If one is promoted, its history will not show what that discards.
 	astray     []string
@@ -50,6 +52,9 @@ type Progress struct {
 	Heritage           origin.Heritage
 	Twin               wal.LSN
 	Idle               protocol.Idle
+	NextXID            origin.XID
+	// Named and Changed are as in protocol.Run.
+	Named, Changed wal.LSN
 }
 
 type run struct {
@@ -65,12 +70,27 @@ type run struct {
 	hearsay bool
 	// Tokens from before since are not its own, but from when the same server had another database in this one's place.
 	since wal.LSN
+	// The notes do not show its log to survive from unnoted on, unless that is zero.
+	unnoted wal.LSN
 	// A dump has replaced what it wrote before floor.
 	floor wal.LSN
 }
 
 // Advance notes news of the current run.
-func (g *Lineage) Advance(progress Progress) { g.progress = progress }
+func (g *Lineage) Advance(progress Progress) {
+	progress.Named, progress.Changed = g.progress.Named, g.progress.Changed
+	g.progress = progress
+}
+
+// Serve notes how far the node has served the log in the current run's name, and the feed's last commit.
+func (g *Lineage) Serve(reach wal.LSN, lastCommit origin.Landmark) {
+	if g.progress.Named = max(g.progress.Named, reach); lastCommit.Stamp != 0 && lastCommit.Through <= g.progress.Held {
+		g.progress.Changed = max(g.progress.Changed, lastCommit.Through)
+	}
+}
+
+// Retract undoes Serve, since what was served past the next run's start may have been this one's after all.
+func (g *Lineage) Retract() { g.progress.Named = 0 }
 
 // Resumed is where the current run began to write, or a later position.
 func (g *Lineage) Resumed() wal.LSN { return g.start.Resumed }
@@ -161,6 +181,7 @@ func (g *Lineage) measure() {
 			}
 		}
 	}
+	g.measureNotes()
 	g.measureFloors()
 }
 
@@ -188,7 +209,8 @@ func (g *Lineage) edit() {
 		}
 	}
 	current := &g.runs[len(g.runs)-1]
-	current.Twin = max(current.Twin, g.progress.Twin)
+	current.Twin, current.NextXID = max(current.Twin, g.progress.Twin), g.progress.NextXID
+	current.Named, current.Changed = max(current.Named, g.progress.Named), max(current.Changed, g.progress.Changed)
 	if g.progress.Idle.Through > current.Idle.Through {
 		current.Idle = g.progress.Idle
 	}
@@ -204,7 +226,7 @@ func (g *Lineage) Fork(history wal.History) {
 		last.History = g.history
 		g.replaced = &last
 	}
-	g.history, g.Current, g.progress = history, 0, Progress{}
+	g.history, g.Current, g.progress, g.notes = history, 0, Progress{}, nil
 	g.measure()
 }
 
@@ -218,6 +240,9 @@ func (g *Lineage) segment() wal.LSN { return cmp.Or(g.segmentBytes, 16<<20) }
 // A copy from a template has the same heritage, but stays on the same servers. A system that has run before was made before.
 func (g *Lineage) upgrades(r *run, next protocol.Incarnation) bool {
 	system := g.history.System
+	if r.NextXID != 0 && next.FirstXID != 0 && next.FirstXID.Before(r.NextXID) {
+		return false // It was made of a copy, which lacks transactions that the run was seen to end.
+	}
 	return !system.SameServers(r.History.System) && r.Booted != next.Booted && next.Resumed >= r.Held+g.segment() &&
 		(r.Heritage == 0 || r.Heritage == next.Heritage) && !slices.ContainsFunc(g.runs, func(r run) bool { return r.History.System == system })
 }
@@ -247,9 +272,10 @@ func (r *run) cut(seam wal.Seam, discarded bool) {
 func (g *Lineage) Follow(next protocol.Incarnation) {
 	if g.Current != token.IncarnationOf(next.Booted) {
 		g.affirm()
+		g.notes = nil
 	}
 	g.edit()
-	g.segmentBytes = next.Segment
+	g.segmentBytes, g.progress.Named, g.progress.Changed = next.Segment, 0, 0
 	current := run{Run: protocol.Run{Booted: next.Booted, History: g.history, Start: next.Start(g.history), Wrote: whole, Kept: whole},
 		name: token.IncarnationOf(next.Booted), member: next.Member}
 	if old := g.replaced; old != nil && g.upgrades(old, next) {
@@ -262,7 +288,8 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 	branch := g.returned(&current).Min(g.twinBranch(&current))
 	g.runs = slices.DeleteFunc(g.runs, func(r run) bool {
 		if r.Is(&current.Run) {
-			current.Start, current.Twin, current.Restored = current.Start.Min(r.Start), r.Twin, r.Restored
+			current.Start, current.Twin, current.Restored, current.Recovery = current.Start.Min(r.Start), r.Twin, r.Restored, r.Recovery
+			current.Named, current.Changed = r.Named, r.Changed
 		}
 		return r.Is(&current.Run)
 	})
@@ -338,7 +365,7 @@ func (v *View) place(part *token.Part, at wal.Position) {
 	g := &v.Lineage
 	part.Position, part.Incarnation, part.Exact, part.Database = at, g.Current, false, 0
 	for i := len(g.runs) - 1; i >= 0; i-- {
-		if r := &g.runs[i]; r.History.Timeline == at.Timeline && r.History.System == v.History.System && at.LSN <= r.shared && r.floor != wal.Never && !r.Kept.Min(r.suspected).Lacks(at.LSN) {
+		if r := &g.runs[i]; r.History.Timeline == at.Timeline && r.History.System == v.History.System && at.LSN <= r.shared && r.floor != wal.Never && !r.seam(false).Min(r.suspected).Lacks(at.LSN) {
 			part.Incarnation, part.Position.LSN = r.name, max(at.LSN, r.since, r.floor)
 			return
 		}

@@ -112,7 +112,7 @@ func TestAnEpochOfAnUnknownRunMayHideAMove(t *testing.T) {
 	l := nodeOfThreeShards(origin.Owners{}, news{shard: 0, epoch: 1, owned: true}, news{shard: 1}, news{shard: 2, epoch: 3})
 	for run, want := range map[origin.ServerTime]wal.LSN{booted: 0, booted + 1: wal.Never} {
 		part := token.Part{Shard: 2, Epoch: 3, Incarnation: token.IncarnationOf(run), Exact: true, Position: wal.Position{Timeline: 1, LSN: 100}}
-		r := &Read{Key: []byte("trips:6"), Mode: read.Session, Token: token.Append(nil, []token.Part{part})}
+		r := &Read{Key: []byte("trips:6"), Mode: read.Session, Arrived: arrival, Token: token.Append(nil, []token.Part{part})}
 		if need, _, _ := l.Demand(l.View(0), r); need != want {
 			t.Errorf("a token of run %d demands %v of another shard, want %v", run, need, want)
 		}

@@ -93,13 +93,13 @@ func (g *Lineage) awaitsRecall(part *token.Part) bool {
 
 // lineageOf returns the lineage of the node that gave an account.
 func lineageOf(account *protocol.Remains) Lineage {
-	g := Lineage{history: account.History, segmentBytes: account.Segment}
+	g := Lineage{history: account.History, segmentBytes: account.Segment, notes: account.Notes}
 	for _, r := range account.Runs {
 		g.runs = append(g.runs, run{Run: r, name: token.IncarnationOf(r.Booted)})
 	}
 	if account.Booted != 0 && len(g.runs) > 0 {
 		last := &g.runs[len(g.runs)-1]
-		g.Current, g.start, g.progress = last.name, last.Start, Progress{Held: last.Held, Unquorate: last.Safe, Heritage: last.Heritage}
+		g.Current, g.start, g.progress = last.name, last.Start, Progress{Held: last.Held, Unquorate: last.Safe, Heritage: last.Heritage, NextXID: last.NextXID}
 	}
 	g.measure()
 	return g

@@ -90,6 +90,7 @@ func TestALossInARunThatTheNodeNeverSawOutlivesItsShard(t *testing.T) {
 	} {
 		sick := &View{Shard: 1, Badge: ours}
 		begins(forkAt(500), protocol.Incarnation{Booted: secondRun, Resumed: 500}, 900)(sick)
+		noted(origin.Note{Booted: firstRun})(sick)
 		shards := []*Shard{new(Shard), new(Shard)}
 		shards[0].Store(new(View))
 		shards[1].Store(sick)

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
@@ -13,20 +13,19 @@ import (
 // The write was made at 300 on a timeline 2 that was given up. The present timeline 2 begins later.
 func TestANewNodeFindsAWriteOnAReusedTimelineLost(t *testing.T) {
 	t.Parallel()
-	judge := func(began wal.LSN, database token.Database) error {
+	judge := func(began wal.LSN, database token.Database, notes ...origin.Note) error {
 		v := &View{Horizon: arrival}
 		begins(forkAt(began), protocol.Incarnation{Booted: thirdRun, Resumed: began}, began+400)(v)
 		v.Lineage.Advance(Progress{Held: began + 400, Seen: arrival})
+		noted(notes...)(v)
 		part := &token.Part{Incarnation: token.IncarnationOf(unseenRun), Exact: true, Database: database, Position: wal.Position{Timeline: 2, LSN: 300}}
 		if got, _ := v.judge(part, arrival); got != lost {
 			return fmt.Errorf("with timeline 2 from %s: fate %d, want %d", began, got, lost)
 		}
 		return nil
 	}
-	report(t, judge(500, 0), judge(64<<20, token.DatabaseOf(1)))
-	if judge(64<<20, token.DatabaseOf(2)) == nil {
+	report(t, judge(500, 0), judge(64<<20, token.DatabaseOf(1)), judge(64<<20, 0))
+	if judge(64<<20, token.DatabaseOf(2), origin.Note{Booted: unseenRun, Upgraded: true}) == nil {
 		t.Error("a write that may be from before an upgrade is reported lost")
 	}
-	// There is room for an upgrade in between, and the token of an earlier set-up does not rule one out.
-	knownbug.Assumed(t, "TH8", judge(64<<20, 0))
 }

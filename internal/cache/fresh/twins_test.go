@@ -1,10 +1,9 @@
 package fresh
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -48,11 +47,9 @@ func TestTwinsLeaveNoDoubtAtAFailoverFromALaterTimeline(t *testing.T) {
 }
 
 func TestAWriteOnATwinThatNoKeeperSawIsLost(t *testing.T) {
-	var broken error
-	if got := viewAfter(promotedOnB, startsOn("b", 1000)).fateOfWrite(unseenRun, 2, 950); got != lost {
-		broken = fmt.Errorf("it has fate %d", got)
+	if got := viewAfter(promotedOnB, startsOn("b", 1000), noted(origin.Note{Booted: 2, Began: 500})).fateOfWrite(unseenRun, 2, 950); got != lost {
+		t.Errorf("it has fate %d", got)
 	}
-	knownbug.Expect(t, "K4", broken)
 }
 
 // Twins leave a doubt on timeline 2. Run 3 has timeline 3 to itself, and on timeline 4 the keepers go from one twin to the other and back.

@@ -27,7 +27,7 @@ func TestAnUnknownPartStaysWhileAFailoverCouldDiscardIt(t *testing.T) {
 		var k Knowledge
 		shard := new(Shard)
 		l := k.Change(func(l *Layout) { l.Resize([]*Shard{shard}) })
-		shard.Store(&View{History: wal.History{System: 7, Timeline: 1}, Settled: test.settled, Lineage: Lineage{start: wal.SeamAt(200), Unanimous: first}})
+		shard.Store(&View{Badge: keyspace.LeastBadge, History: wal.History{System: 7, Timeline: 1}, Settled: test.settled, Lineage: Lineage{start: wal.SeamAt(200), Unanimous: first}})
 		part := token.Part{Incarnation: 5, Position: wal.Position{Timeline: 1, LSN: test.at}}
 		var unknown UnknownParts
 		unknown.shed(l, []token.Part{part}, first)

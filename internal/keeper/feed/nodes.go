@@ -9,6 +9,7 @@ import (
 	"github.com/freshet/freshet/internal/keeper/stream"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
@@ -62,6 +63,8 @@ type Node struct {
 	reportDue bool
 	// owedLineage says that the next is to carry the lineage.
 	owedLineage bool
+	// noted is that of its last poll.
+	noted origin.NoteStamp
 	// polled is the poll that it will answer, on the node's clock.
 	polled clock.Instant
 	// follow is the node's last number, and follows says that this keeper is its source.

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
@@ -18,6 +19,9 @@ func (f *Feed) newReport(now clock.Instant, n *Node, feed *protocol.Feed, descri
 func (f *Feed) logIdentity(n *Node) protocol.LogIdentity {
 	id := protocol.LogIdentity{History: f.ledger.Leadership.History(), Incarnation: f.ledger.Incarnation(), Lineage: f.lineageFor(n), Overrun: f.ledger.Leadership.Overrun()}
 	id.Incarnation.Seen = n.clock.before(id.Incarnation.Seen)
+	if n.noted == origin.StampOfNotes(id.Incarnation.Notes) {
+		id.Incarnation.Notes = nil
+	}
 	if n.polled != 0 {
 		id.VerifiedRuns = f.ledger.Continuity.VerifiedRuns()
 	}

@@ -74,6 +74,7 @@ func (c *Continuity) learnIncarnation(i int) (lost bool) {
 	primary := &c.members[i]
 	incarnation := protocol.Incarnation{Member: c.servers[i], Booted: primary.Booted,
 		Resumed: primary.Resumed, Recovered: primary.Recovered, Held: primary.Held, Segment: primary.Segment, Seen: primary.Sent}
+	incarnation.Notes, incarnation.FirstXID, incarnation.NextXID = primary.Notes, primary.FirstXID, primary.Snapshot.Next
 	if primary.Ownership != nil {
 		incarnation.Heritage = primary.Ownership.Heritage
 	}

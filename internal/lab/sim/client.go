@@ -332,7 +332,7 @@ func (w *World) placesGivenUp(sent, returned []byte) (places []check.Place) {
 	after, _ := token.Parse(nil, returned)
 	for _, p := range before {
 		if !slices.ContainsFunc(after, func(kept token.Part) bool { return reflect.DeepEqual(kept, p) }) {
-			places = append(places, check.Place{Shard: w.store.Shards[p.Shard], Position: p.Position})
+			places = append(places, check.Place{Shard: w.store.Shards[p.Shard], Position: p.Position, Run: p.Incarnation, Writer: p.Exact})
 		}
 	}
 	return places

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/cache"
-	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 )
 
@@ -16,16 +15,15 @@ func TestAWriteOnATwinIsLostThoughThePrimaryHasRestarted(t *testing.T) {
 // A token names no fork, so to its reader that server is a twin too.
 func TestAWriteOnALaterForkWithTheSameNumberIsLostThoughThePrimaryHasRestarted(t *testing.T) {
 	t.Parallel()
-	expectBroken(t, "same-number", restartBesideATwin(func(w *World, twin *pgmodel.Member) {
+	keepsPromises(t, restartBesideATwin(func(w *World, twin *pgmodel.Member) {
 		w.separateMember(twin, 3*second)
 		twin.WriteElsewhere()
-	}), check.ReadYourWrites)
+	}), 30)
 }
 
 func restartBesideATwin(beforeItsCrash func(w *World, twin *pgmodel.Member)) Scenario {
 	return Scenario{"twins, and then a restart", watched, func(w *World) {
-		shard, twin, successor, _ := w.firstShard()
-		shard.TwinsInSight = true
+		_, twin, successor, _ := w.firstShard()
 		w.pass(second)
 		w.quiet = true
 		w.pass(200 * ms)

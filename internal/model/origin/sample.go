@@ -29,6 +29,10 @@ type Sample struct {
 	// It is wal.Reset if the log was thrown away unreplayed.
 	Recovered wal.LSN
 	Clock     ServerTime
+	// Notes are a primary's, if its set-up keeps them. They are immutable.
+	Notes []Note
+	// FirstXID is the first that the cluster gave out, if pg_upgrade has lately made it. That freezes template0 there.
+	FirstXID XID
 	// Connection tells apart a prober's connections to a primary.
 	Connection ConnectionID
 

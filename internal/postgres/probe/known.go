@@ -26,6 +26,7 @@ var errCurrency = errors.New("a role's or the database's lc_monetary changed dur
 type marks struct {
 	session     *connection
 	timeline    wal.Timeline
+	primary     bool
 	setUp       bool
 	fingerprint origin.Fingerprint
 	epoch       keyspace.Epoch
@@ -48,6 +49,7 @@ type known struct {
 	marks     marks
 	catalog   *origin.Catalog
 	ownership *origin.Ownership
+	notes     []origin.Note
 	writers   writers
 	// once says that nothing is kept beyond one sample.
 	once bool
@@ -89,6 +91,12 @@ func (k *known) load(ctx context.Context, conn *pgconn.PgConn, target postgres.T
 		}
 	} else {
 		tables = k.unserved(tables)
+	}
+
+	if k.notes = nil; seen.primary && seen.setUp {
+		if k.notes, err = loadNotes(ctx, conn); err != nil {
+			return err
+		}
 	}
 
 	k.marks = seen

@@ -209,7 +209,7 @@ type reading struct {
 // complete adds what is known to a reading.
 func (p *Prober) complete(ctx context.Context, r reading, wasLocked origin.Locks) (origin.Sample, error) {
 	sample := r.Sample
-	sample.Catalog, sample.Ownership = p.known.catalog, p.known.ownership
+	sample.Catalog, sample.Ownership, sample.Notes = p.known.catalog, p.known.ownership, p.known.notes
 	sample.LockedAnew = sample.Locked.Without(p.session.unbroken(wasLocked))
 	sample.NextXID, sample.Straddled = origin.XID(p.known.writers.nextXID), p.known.writers.straddled
 	sample.Unsettled = r.unsettled.Tables(sample.Catalog)

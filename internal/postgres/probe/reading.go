@@ -63,7 +63,7 @@ func (s *connection) readAll(ctx context.Context, question origin.Question) (ori
 		row := r.row(2)
 		named, sample.ReceiverName = origin.PID(r.number(row[0])), row[1]
 	}
-	seen := marks{session: s, setUp: s.setUp, currency: before.currency}
+	seen := marks{session: s, primary: before.primary, setUp: s.setUp, currency: before.currency}
 	if s.setUp && r.err == nil {
 		signed := s.watch.sign
 		holds := s.watch.take(r, s.query)
@@ -150,7 +150,7 @@ func (s *connection) addRun(sample *origin.Sample, before positions) {
 	if s.logReset {
 		sample.Recovered = wal.Reset
 	}
-	sample.Connection = s.id
+	sample.Connection, sample.FirstXID = s.id, s.firstXID
 	sample.Resumed = s.resumedBy(before)
 }
 

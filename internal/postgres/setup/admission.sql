@@ -119,6 +119,7 @@ BEGIN
   IF NOT freshet.holds_writes() OR current_setting('freshet.setup', true) <> '' AND pg_has_role(session_user, current_user, 'MEMBER') THEN
     RETURN;
   END IF;
+  PERFORM freshet.note_run() WHERE pg_sequence_last_value('freshet.noted') IS DISTINCT FROM freshet.run_key();
   WHILE pg_sequence_last_value('freshet.admitted') <> freshet.admission() LOOP
     EXIT WHEN pg_sequence_last_value('freshet.admitted') = freshet.admission_now() OR freshet.dormant();
     IF freshet.admits_itself() OR freshet.keeper_admits() THEN
@@ -151,7 +152,7 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF NOT has_schema_privilege('freshet', 'USAGE') THEN
     RETURN false;
-  ELSIF NOT has_sequence_privilege('freshet.admitted'::regclass, 'SELECT') OR pg_sequence_last_value('freshet.admitted') <> freshet.admission() THEN
+  ELSIF NOT has_sequence_privilege('freshet.admitted'::regclass, 'SELECT') OR pg_sequence_last_value('freshet.admitted') <> freshet.admission() OR NOT freshet.is_noted() THEN
     PERFORM freshet.await_admission();
   END IF;
   RETURN true;

@@ -4,7 +4,8 @@ DECLARE
   first boolean := current_setting('freshet.was_dormant')::boolean OR freshet.holds_writes() AND NOT current_setting('freshet.held_before')::boolean;
 BEGIN
   IF first OR freshet.holds_writes() AND NOT freshet.unadmitted() THEN
-    PERFORM freshet.admit();
+    PERFORM setval('freshet.notes_made', 1, false) WHERE first; -- Runs may have written with no note.
+    PERFORM freshet.admit(), freshet.note_run();
   ELSIF NOT freshet.holds_writes() THEN
     PERFORM freshet.set_name_slot(NULL);
   END IF;

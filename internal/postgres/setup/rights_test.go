@@ -25,7 +25,7 @@ var definers = map[string]string{
 	"check_write": everyone, "database_id": everyone, "interlock": everyone,
 
 	"admits_itself": "freshet", "commit_waits": "freshet", "confirmations": "freshet", "dates_promotion": "freshet",
-	"disk_mark": "freshet", "not_committing": "freshet", "promoted_by": "freshet", "receiver_name": "freshet", "replay_rests": "freshet",
+	"disk_mark": "freshet", "not_committing": "freshet", "promoted_by": "freshet", "receiver_name": "freshet", "replay_rests": "freshet", "runs": "freshet",
 
 	"compile_buckets": "mover",
 

@@ -144,7 +144,7 @@ BEGIN
   RETURN freshet.check_write(%L, %2$s, %6$s);
 END
 $body$, CASE WHEN freshet.holds_writes()
-      THEN $sql$has_sequence_privilege('freshet.admitted'::regclass, 'SELECT') AND pg_sequence_last_value('freshet.admitted') = freshet.admission() AND$sql$ END,
+      THEN $sql$has_sequence_privilege('freshet.admitted'::regclass, 'SELECT') AND pg_sequence_last_value('freshet.admitted') = freshet.admission() AND freshet.is_noted() AND$sql$ END,
     freshet.bucket_sql(k, '$1'), freshet.typed_sql(k, '$1'), freshet.typed_sql(k, '$2'), k.prefix, freshet.bucket_sql(k, '$2'));
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_proc WHERE proname = test AND pronamespace = 'freshet'::regnamespace AND prosrc = body) THEN

@@ -5,6 +5,7 @@ import (
 
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
+	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
@@ -70,12 +71,10 @@ func (c *Checker) mustTell(read Read, lost knowledge) bool {
 	switch r := lost.version.Record; {
 	case r.SeemedSafe && read.Began >= r.Flushed()+bound && (c.NodesForget || r.Outlived(bound)):
 		return false // its token may have shed the version
-	case r.Disguised(), c.ExcuseTwins && lost.wrote && r.ByTwin():
+	case c.ExcuseTwins && lost.wrote && r.ByTwin():
 		return false
 	case !r.Undone():
 		return !r.Shard.Kind.Synchronous() || r.Copied && !r.Replicated // otherwise the write was never acknowledged, though a quorum had it
-	case c.NodesForget:
-		return lost.wrote
 	}
 	return true
 }
@@ -84,12 +83,22 @@ func (c *Checker) mustTell(read Read, lost knowledge) bool {
 type Place struct {
 	Shard    *pgmodel.Shard
 	Position wal.Position
+	// Run is the one that it was given under, to a writer or else by a node.
+	Run    token.Incarnation
+	Writer bool
+}
+
+// cannotBeShown reports whether nothing may be left that tells a place from a discarded one. A run can lack its note. And a
+// reader's place can be of a run that wrote nothing, or past its run's end, which only the node that gave it could tell.
+func (c *Checker) cannotBeShown(p Place) bool {
+	end, noted := p.Shard.Noted(p.Run)
+	return p.Run != 0 && (!noted && !p.Shard.NotesAllWriters() || !p.Writer && c.NodeWasLost && p.Position.LSN > end)
 }
 
 // Lost judges the answer that the store has lost one of some places that the session held. The session
 // has been told, and is no longer owed what was lost. What survived, it still is.
 func (c *Checker) Lost(read Read, places []Place) {
-	if !slices.ContainsFunc(places, func(p Place) bool { return p.Shard.MayHaveLost(p.Position) }) {
+	if !slices.ContainsFunc(places, func(p Place) bool { return p.Shard.MayHaveLost(p.Position) || c.cannotBeShown(p) }) {
 		c.Failf(ReadYourWrites, "a read of %s was told that a write was lost, but none can have been", read.Key.Name)
 		return
 	}

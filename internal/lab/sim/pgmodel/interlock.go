@@ -117,7 +117,22 @@ func (m *Member) passes() bool {
 	if lock := m.tip().after.interlock; lock.seal != 0 && lock.admitted != m.timeline() {
 		m.admit(lock.seal)
 	}
+	m.noting = m.tip().after.interlock.seal != 0
 	return true
+}
+
+const keptNotes = 15
+
+// notes returns those of a primary's log, and last its own.
+func (m *Member) notes() []origin.Note {
+	notes := m.tip().notes
+	if m.tip().after.interlock.seal == 0 {
+		notes = nil
+	}
+	if notes = notes[max(0, len(notes)-keptNotes):]; len(notes) > 0 && notes[len(notes)-1].Booted == m.started {
+		return notes
+	}
+	return append(slices.Clip(notes), origin.Note{Booted: m.started, Began: max(m.resumed, m.tip().history.Began())})
 }
 
 // admit logs that the primary's timeline takes writes. Like setval, it is part of no transaction.

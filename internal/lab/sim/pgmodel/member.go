@@ -65,6 +65,8 @@ type Member struct {
 
 	streams []*Stream
 
+	// noting says that the next record brings the note of its run.
+	noting bool
 	// heldSince is when a write first waited for the admission lock.
 	heldSince virtual.Time
 	// led is the last timeline that was admitted on this disk, or that the disk began by itself from such a one. No copy has it.
@@ -123,6 +125,7 @@ func (m *Member) boot() {
 func (m *Member) Crash() {
 	m.loseUnflushed()
 	m.Locks.ReleaseAll()
+	m.noting = false
 	m.run, m.waiting, m.heldSince, m.receiving, m.partial = 0, nil, 0, false, 0
 	for _, s := range slices.Clone(m.streams) {
 		s.Break()

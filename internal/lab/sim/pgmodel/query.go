@@ -90,7 +90,9 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 		}
 		if m.primary {
 			s.Snapshot.Next, s.UnusedXID = m.tip().nextXID, m.tip().nextXID
-			s.Inserted = m.tip().End
+			if s.Inserted = m.tip().End; m.tip().after.interlock.seal != 0 {
+				s.Notes = m.notes()
+			}
 			for _, c := range m.waiting {
 				if !c.unannounced() {
 					s.Snapshot.Running = append(s.Snapshot.Running, c.record.XID)

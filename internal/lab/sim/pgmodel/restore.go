@@ -27,12 +27,6 @@ func (r *Record) ByTwin() bool {
 	return r.Lost && !r.Undone() && r.Shard.Primary.tip().history.Contains(r.Position())
 }
 
-// Disguised reports whether it is ByTwin, and the primary has since restarted or been replaced. Its run could then be an earlier one of that primary.
-func (r *Record) Disguised() bool {
-	p := r.Shard.Primary
-	return r.ByTwin() && !r.Shard.TwinsInSight && (p.run != r.beside || p.timeline() != r.history.Timeline)
-}
-
 // HasLostLog reports whether the member has records that the primary lacks.
 func (m *Member) HasLostLog() bool { return !m.isPrefixOf(m.shard.Primary) }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
@@ -48,8 +49,6 @@ type Shard struct {
 	Huge bool
 	// ListedAlone is while some node may know of only one member.
 	ListedAlone Spell
-	// TwinsInSight says that the keepers have seen both twins answer, so neither can pass for the other.
-	TwinsInSight bool
 	// Unheard is a reinstated primary that some keeper has not heard from since then.
 	Unheard      *Member
 	UnheardSince virtual.Time
@@ -64,6 +63,8 @@ type Shard struct {
 	// twinned has the timelines of promoted histories that are the very same as another. To keepers that is one primary, restored.
 	promoted []wal.History
 	twinned  []wal.Timeline
+	// unnoted says that log has been written that no trigger saw: without the interlock, or by an earlier run's prepared transaction.
+	unnoted bool
 	// diverged says that some log, if only part of a record, may not have outlived a promotion.
 	diverged bool
 	// unsafe says that a quorum's word may not cover a promotion. One discarded log that a synchronous replica had, which
@@ -91,6 +92,21 @@ func (s *Shard) MayHaveLost(p wal.Position) bool {
 	return s.MayHaveLostWrites() || slices.Contains(s.twinned, p.Timeline)
 }
 
+// Noted returns how far the store's notes show a run's log, if they have the run.
+func (s *Shard) Noted(run token.Incarnation) (end wal.LSN, noted bool) {
+	end = wal.Never
+	for _, note := range slices.Backward(s.Primary.notes()) {
+		if token.IncarnationOf(note.Booted) == run {
+			return end, true
+		}
+		end = note.Began
+	}
+	return 0, false
+}
+
+// NotesAllWriters reports whether every run that has written to the surviving log has its note there.
+func (s *Shard) NotesAllWriters() bool { return !s.unnoted && len(s.Primary.notes()) < keptNotes }
+
 // Followed reports whether a replica has log of a history's last timeline.
 func (m *Member) Followed(history wal.History) bool {
 	return !m.primary && slices.ContainsFunc(m.log, func(r *Record) bool { return r.history.Equal(history) })
@@ -112,6 +128,7 @@ func newShard(store *Store, number keyspace.Shard, kind Kind) *Shard {
 		s.Members = append(s.Members, m)
 		if i == 0 {
 			s.Primary, m.primary, m.led = m, true, 1
+			first.notes = m.notes()
 		}
 		if kind == Solo {
 			break

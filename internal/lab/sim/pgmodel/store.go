@@ -129,11 +129,10 @@ type Record struct {
 	// Regained is when the undoing of a failover last brought it back, on a shard with the interlock. Until then it
 	// counted as lost and reads went on, so it is owed as if it had been acknowledged then.
 	Regained virtual.Time
-	// beside is the run of the shard's primary when the record was written.
-	beside   int
 	history  *wal.History
 	after    contents
 	undoneBy *undoing
+	notes    []origin.Note
 }
 
 // Servable reports whether the tier may show what the record wrote. Under a quorum that takes a replica which the primary

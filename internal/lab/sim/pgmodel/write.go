@@ -41,7 +41,7 @@ func (m *Member) append(r *Record) {
 func (m *Member) insert(r *Record) {
 	last := m.tip()
 	r.Shard, r.Lost, r.flushed = m.shard, m != m.shard.Primary, m.loop.Now()
-	r.SeemedSafe, r.beside = r.Lost && m.shard.Primary.barred, m.shard.Primary.run
+	r.SeemedSafe = r.Lost && m.shard.Primary.barred
 	if m == m.shard.Unheard {
 		r.Regained = unnoticed
 	}
@@ -59,6 +59,16 @@ func (m *Member) insert(r *Record) {
 	}
 	if r.after.catalog == nil {
 		r.after = last.after
+	}
+	switch {
+	case r.after.interlock.seal == 0:
+	case m.noting || last.after.interlock.seal == 0:
+		r.notes = m.notes()
+	default:
+		r.notes = last.notes
+	}
+	if m.noting = false; last.after.interlock.seal == 0 || last.after.interlock.prepared != nil && last.after.interlock.prepared.run != m.run {
+		m.shard.unnoted = true
 	}
 	m.log, m.partial = append(m.log, r), 0
 	m.shown = len(m.log)

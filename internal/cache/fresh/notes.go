@@ -1,0 +1,119 @@
+package fresh
+
+import (
+	"slices"
+
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
+)
+
+// What nodes see of two runs does not show that the second has the first one's log:
+//
+//  1. Run A takes a write at 150, and stops.
+//  2. A copy from 100 is restored, writes on to 300 with no node watching, and restarts as B.
+//
+// The database's notes do. The copy lacks A's, or else was of a running server and had to recover.
+
+// Heed takes the current run's notes and heritage, and reports whether they were news.
+func (g *Lineage) Heed(notes []origin.Note, heritage origin.Heritage) (news bool) {
+	if len(notes) == 0 || g.Current == 0 || g.Noted() == origin.StampOfNotes(notes) {
+		return false
+	}
+	own, earlier := notes[len(notes)-1], notes[:len(notes)-1]
+	g.runs = slices.Clone(g.runs)
+	g.notes, g.runs[len(g.runs)-1].Recovery = notes, own.Recovery
+	if own.Made {
+		g.progress.Changed = max(g.progress.Changed, own.Began+1)
+	}
+	g.measure()
+	if slices.ContainsFunc(earlier, func(note origin.Note) bool { return note.Booted == own.Booted }) {
+		g.Restore(protocol.Restored{Heritage: heritage, At: own.Began})
+	}
+	return true
+}
+
+// Noted tells which notes the lineage has.
+func (g *Lineage) Noted() origin.NoteStamp { return origin.StampOfNotes(g.notes) }
+
+// noteOf returns the place of a run's last note, or -1.
+func (g *Lineage) noteOf(name token.Incarnation) int {
+	for i, note := range slices.Backward(g.notes) {
+		if token.IncarnationOf(note.Booted) == name {
+			return i
+		}
+	}
+	return -1
+}
+
+// notedEnd returns how far the notes show the log of one of their runs to have survived.
+func (g *Lineage) notedEnd(i int) wal.LSN {
+	if i == len(g.notes)-1 {
+		return wal.Never
+	}
+	note, next := g.notes[i], g.notes[i+1]
+	if slices.ContainsFunc(g.runs, func(r run) bool { return r.Start.Replayed == wal.Reset && r.Booted > note.Booted }) {
+		return wal.Reset
+	}
+	promoted := slices.ContainsFunc(g.history.Forks, func(fork wal.Position) bool { return note.Began <= fork.LSN && fork.LSN <= next.Began })
+	seen := slices.ContainsFunc(g.runs, func(r run) bool { return r.Recovery == next.Interlude })
+	if next.Interlude != 0 && !promoted && !seen {
+		return note.Began
+	}
+	return next.Began
+}
+
+// measureNotes works out how much of each earlier run the notes leave. Past a fork that is for the history to say.
+func (g *Lineage) measureNotes() {
+	if len(g.notes) == 0 {
+		return
+	}
+	for i := range len(g.runs) - 1 {
+		r := &g.runs[i]
+		end := wal.Never
+		switch n := g.noteOf(r.name); {
+		case r.History.System != g.history.System && !g.upgraded(r):
+		case n >= 0:
+			end = g.notedEnd(n)
+		case r.Start.Replayed < g.notes[0].Began:
+			continue // It is older than they are.
+		case !r.seenToItsEnd(&g.runs[i+1]):
+			end = r.Start.Replayed
+		}
+		if r.unnoted = 0; end < r.shared {
+			r.unnoted = end + 1
+		}
+	}
+}
+
+// seam returns where the log ends that a writer's part of the run can stand for, or else a node's. A node's may be of a successor's log:
+//
+//  1. A restarts at 100 as B, out of the keepers' reach.
+//  2. A replica brings a node B's log up to 150, and the node puts that in a token, in A's name.
+//
+// That takes a node which got so far while it knew only A, and nothing may show that A itself had log which is gone.
+func (r *run) seam(exact bool) wal.Seam {
+	wrote := r.Wrote
+	if r.unnoted != 0 {
+		wrote = wrote.Min(wal.Seam{Replayed: r.unnoted - 1, Resumed: wal.Never})
+	}
+	if exact {
+		return wrote
+	} else if wrote.Lacks(r.Changed) {
+		return r.Kept.Min(wrote)
+	}
+	return r.Kept.Min(wal.Seam{Replayed: max(wrote.Replayed, r.Named), Resumed: max(wrote.Resumed, r.Named)})
+}
+
+// noteBytes is less log than a note, a write and a shutdown take.
+const noteBytes = 512
+
+// seenToItsEnd reports whether the next run left this one no room for a write that nodes did not see. Any two logs can end with a segment.
+func (r *run) seenToItsEnd(next *run) bool {
+	if next.History.Descends(r.History) {
+		return r.History.Shared(next.History) <= r.Held+noteBytes
+	}
+	at := next.Start.Replayed
+	return !next.Start.Lacks(r.Held) && at <= r.Held+noteBytes && at%wal.SmallestSegment > noteBytes
+}

@@ -1,0 +1,34 @@
+package fresh
+
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
+)
+
+func TestAReadOfAnUnknownRunIsKeptOnlyByItsNote(t *testing.T) {
+	own := origin.Note{Booted: unseenRun, Began: 100}
+	for name, c := range map[string]struct {
+		notes    []origin.Note
+		timeline wal.Timeline
+		want     fate
+	}{
+		"before a restart":          {[]origin.Note{own}, 1, foreign},
+		"on a timeline given up":    {nil, 2, lost},
+		"after the restored copy":   {[]origin.Note{{Booted: firstRun}}, 1, lost},
+		"past the next run's start": {[]origin.Note{own, {Booted: secondRun, Began: 200}}, 1, lost},
+		"before an unseen recovery": {[]origin.Note{own, {Booted: secondRun, Began: 400, Interlude: 7}}, 1, lost},
+		"before a dump":             {[]origin.Note{{Booted: unseenRun, Began: 100, Replaced: true}}, 1, lost},
+	} {
+		v := viewAfter(begins(wal.History{System: 1, Timeline: 1}, protocol.Incarnation{Booted: thirdRun, Resumed: 500}, 900),
+			noted(c.notes...), advances(Progress{Held: 900, Seen: arrival}))
+		v.Horizon = arrival
+		part := &token.Part{Incarnation: token.IncarnationOf(unseenRun), Position: wal.Position{Timeline: c.timeline, LSN: 300}}
+		if got, _ := v.judge(part, arrival); got != c.want {
+			t.Errorf("%s: fate %d, want %d", name, got, c.want)
+		}
+	}
+}

@@ -1,0 +1,34 @@
+package origin
+
+import "github.com/freshet/freshet/internal/model/wal"
+
+// Note is a database's own record of a run of its primary. A run makes one before its first write to a cached table.
+// A list of them is oldest first, and ends with the present run, whether or not that has written.
+type Note struct {
+	Booted ServerTime
+	// The run took up the log at or before Began, and wrote to no cached table before it.
+	Began wal.LSN
+	// Made is false for the present run's, if the database does not have it yet.
+	Made bool
+	// Replaced says that the note has come by a dump or a template, and Upgraded that it is from another cluster.
+	Replaced, Upgraded bool
+	// Recovery is the present run's own, if it has had one.
+	Recovery Recovery
+	// Interlude is one that came after the note before, and before this run. It may have been of a restored copy.
+	Interlude Recovery
+}
+
+// NoteStamp tells a present run's note from its others, and from those of other runs.
+type NoteStamp uint64
+
+// StampOfNotes returns that of a list's last note, or zero.
+func StampOfNotes(notes []Note) NoteStamp {
+	if len(notes) == 0 {
+		return 0
+	}
+	last := &notes[len(notes)-1]
+	return NoteStamp(last.Booted) + NoteStamp(last.Recovery)
+}
+
+// Recovery names one from a crash, or is zero.
+type Recovery uint32

@@ -1,0 +1,24 @@
+package probe
+
+import (
+	"context"
+	"encoding/json"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres"
+)
+
+// loadNotes reads a primary's notes of its runs, if its set-up keeps any.
+func loadNotes(ctx context.Context, conn *pgconn.PgConn) (notes []origin.Note, err error) {
+	rows, err := postgres.Query(ctx, conn, "SELECT "+callableSQL+"'runs')")
+	if err != nil || rows[0][0] != "t" {
+		return nil, err
+	}
+	if rows, err = postgres.Query(ctx, conn, "SELECT coalesce(freshet.runs(), 'null')"); err != nil {
+		return nil, err
+	}
+	err = json.Unmarshal([]byte(rows[0][0]), &notes)
+	return notes, err
+}

@@ -1,0 +1,96 @@
+-- The database's own notes of the primary's runs. Each run makes one before its first write to a cached table, so
+-- whatever has such a write has the note too. A restore or a twin cannot then pass for a restart, though no node saw it.
+--
+-- They are in a ring of sequences, for the reasons that freshet.admitted is one. Of its 16 places, the next may be half written.
+CREATE SEQUENCE IF NOT EXISTS freshet.notes_made;
+-- The freshet.run_key() of the last note.
+CREATE SEQUENCE IF NOT EXISTS freshet.noted;
+
+CREATE OR REPLACE FUNCTION freshet.note_field(note bigint, field text) RETURNS text LANGUAGE sql IMMUTABLE
+  RETURN 'freshet.note_' || (note % 16)::text || '_' || field;
+
+DO $$
+DECLARE
+  name text;
+BEGIN
+  FOR name IN SELECT freshet.note_field(note, field) FROM generate_series(0, 15) note, unnest('{booted, began, marks}'::text[]) field LOOP
+    EXECUTE format('CREATE SEQUENCE IF NOT EXISTS %s MINVALUE 0', name);
+  END LOOP;
+END
+$$;
+
+CREATE OR REPLACE FUNCTION freshet.booted() RETURNS bigint LANGUAGE sql IMMUTABLE
+  RETURN extract(epoch FROM pg_postmaster_start_time()) * 1000000;
+
+-- A dump that is restored over the database makes its files anew, as does a copy from a template. Either begins another run.
+CREATE OR REPLACE FUNCTION freshet.run_key() RETURNS bigint LANGUAGE sql IMMUTABLE
+  RETURN freshet.booted() + hashtext(pg_relation_filepath('freshet.noted'));
+
+-- A trigger's test, with the writer's rights.
+CREATE OR REPLACE FUNCTION freshet.is_noted() RETURNS boolean LANGUAGE sql
+  RETURN NOT freshet.holds_writes()
+    OR has_sequence_privilege('freshet.noted'::regclass, 'SELECT') AND pg_sequence_last_value('freshet.noted') IS NOT DISTINCT FROM freshet.run_key();
+
+-- Three digests of 20 bits, and a flag:
+--  1. The contents, which pg_upgrade keeps, and a dump or a template does not.
+--  2. The cluster.
+--  3. The last recovery from a crash, or 0 if unknown. That resets all statistics at one instant, and a clean stop keeps them.
+--  4. Whether this run has itself recovered, or been a replica.
+CREATE OR REPLACE FUNCTION freshet.run_marks() RETURNS bigint
+LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+  SELECT (('freshet.badge'::regclass::oid::bigint + 40503 * d.oid::bigint) % 1048573 << 41) | (freshet.cluster_id() % 1048573 << 21)
+    | CASE WHEN reset = ALL (ARRAY[(pg_stat_get_archiver()).stats_reset, (pg_stat_get_wal()).stats_reset])
+      THEN 1 + (extract(epoch FROM reset) * 1000000)::bigint % 1048573 << 1 ELSE 0 END
+    | (reset >= pg_postmaster_start_time() OR pg_last_wal_replay_lsn() IS NOT NULL)::integer
+  FROM pg_stat_get_bgwriter_stat_reset_time() reset, pg_database d WHERE datname = current_database()
+$$;
+
+-- The notes up to a number, and then the one that this run would make, unless that is the last of them.
+CREATE OR REPLACE FUNCTION freshet.notes(made bigint) RETURNS TABLE (note bigint, booted bigint, began bigint, marks bigint)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  own  bigint := freshet.run_marks();
+  same boolean;
+BEGIN
+  FOR note IN SELECT generate_series(greatest(1, made - 14), made) LOOP
+    booted := pg_sequence_last_value(freshet.note_field(note, 'booted'));
+    began := pg_sequence_last_value(freshet.note_field(note, 'began'));
+    marks := pg_sequence_last_value(freshet.note_field(note, 'marks'));
+    CONTINUE WHEN num_nulls(booted, began, marks) > 0;
+    RETURN NEXT;
+  END LOOP;
+  same := marks >> 41 = own >> 41;
+  IF (same AND booted = freshet.booted()) IS NOT TRUE THEN
+    RETURN QUERY SELECT made + 1, freshet.booted(), (coalesce(CASE WHEN same THEN pg_last_wal_replay_lsn() END, freshet.log_end()) - '0/0')::bigint, own;
+  END IF;
+END
+$$;
+
+CREATE OR REPLACE FUNCTION freshet.notes_made() RETURNS bigint LANGUAGE sql RETURN coalesce(pg_sequence_last_value('freshet.notes_made'), 0);
+
+-- Writers that come here together write the same place, so none waits for another.
+CREATE OR REPLACE FUNCTION freshet.note_run() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  made bigint := freshet.notes_made();
+  own  record;
+BEGIN
+  FOR own IN SELECT * FROM freshet.notes(made) WHERE note > made LOOP
+    PERFORM setval(freshet.note_field(own.note, 'booted'), own.booted), setval(freshet.note_field(own.note, 'began'), own.began),
+      setval(freshet.note_field(own.note, 'marks'), own.marks);
+    PERFORM setval('freshet.notes_made', own.note);
+  END LOOP;
+  PERFORM setval('freshet.noted', freshet.run_key());
+END
+$$;
+
+-- A primary's notes as nodes take them: see origin.Note. Without the interlock no trigger keeps them, and there are none.
+CREATE OR REPLACE FUNCTION freshet.runs() RETURNS json
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT json_agg(json_build_object('Booted', booted, 'Began', began, 'Made', note <= made,
+    'Replaced', marks >> 41 <> own >> 41, 'Upgraded', marks >> 21 <> own >> 21,
+    'Recovery', CASE WHEN booted = freshet.booted() AND own & 1 = 1 THEN own >> 1 & 0xFFFFF END,
+    'Interlude', CASE WHEN marks & 1 = 0 AND marks >> 21 = before >> 21 AND marks >> 1 <> before >> 1 THEN marks >> 1 & 0xFFFFF END) ORDER BY note)
+  FROM (SELECT *, lag(marks) OVER (ORDER BY note) AS before FROM freshet.notes_made() made, freshet.notes(made)) notes, freshet.run_marks() own
+  WHERE freshet.holds_writes() AND (SELECT NOT pg_is_in_recovery())
+$$;

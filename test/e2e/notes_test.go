@@ -1,0 +1,99 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/protocol"
+)
+
+// The nodes know the run that wrote, and the next that they see begins past its end.
+func TestARestoreBetweenTwoKnownRunsIsReported(t *testing.T) {
+	variants(t, map[string]bool{"from before the first": false, "from its middle": true}, func(t *testing.T, running bool) {
+		c := prepare(t, layout{nodes: 2})
+		s := c.shards[0]
+		survivor := c.tokenOf(s.Primary(), 2, 1)
+		restore := s.snapshot(s.Primary())
+		if running {
+			s.setRev(3, 1)
+			copied := s.copyRunning(s.Primary())
+			restore = func() { s.restoreFrom(copied, s.Primary()) }
+		}
+		c.start(2)
+		losers := []string{c.tokenOf(s.Primary(), 1, 1), c.readersToken("trips:1", 1, 2)}
+		c.awaitAccount(func(account protocol.Remains) bool { return len(account.Runs) == 1 && account.Runs[0].HasWritten() })
+		c.killNodes()
+		restore()
+		s.exec(padding)
+		s.restart(s.Primary())
+
+		c.launch()
+		for _, loser := range losers {
+			c.isToldOnce(loser, "trips:1", tripRow(1, 0))
+		}
+		if running { // The run that was copied is itself in doubt.
+			c.reads(c.resume(survivor).Get, "trips:2", tripRow(2, 1))
+		}
+	})
+}
+
+func TestRestartsAndCrashesThatNoNodeSawLoseNothing(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	s := c.shards[0]
+	tokens := map[int]string{}
+	for id := 1; id <= 4; id++ {
+		if tokens[id] = c.tokenOf(s.Primary(), id, 1); id%2 == 0 {
+			s.restart(s.Primary())
+			s.restart(s.Primary())
+			continue
+		}
+		s.Primary().Kill()
+		check(t, s.Primary().Start(t.Context()))
+	}
+	c.start(1)
+	for id, token := range tokens {
+		c.reads(c.resume(token).Get, tripKey(id), tripRow(id, 1))
+	}
+}
+
+func TestACrashAndARestartWithNoWriteBetweenLoseNothingIfANodeSawThem(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, solo)
+	s := c.shards[0]
+	token := c.tokenOf(s.Primary(), 1, 1)
+	s.Primary().Kill()
+	check(t, s.Primary().Start(t.Context()))
+	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 1))
+	s.restart(s.Primary())
+	c.reads(c.resume(token).GetStrict, "trips:1", tripRow(1, 1))
+}
+
+func TestAnUpgradeOfAnOlderCopyIsReported(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	s := c.shards[0]
+	copied := s.copyRunning(s.Primary())
+	c.start(1)
+	loser := c.tokenOf(s.Primary(), 1, 1)
+	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 1))
+	c.nodes[0].Pause()
+	s.restoreFrom(copied, s.Primary())
+	check(t, s.Primary().Upgrade(t.Context()))
+	c.nodes[0].Resume()
+	c.follows("trips:1", tripRow(1, 0))
+	c.isToldOnce(loser, "trips:1", tripRow(1, 0))
+}
+
+func TestADumpThatWasRestoredBeforeAnyNodeRanIsReported(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	s := c.shards[0]
+	restore := s.dump()
+	loser := c.tokenOf(s.Primary(), 1, 1)
+	restore()
+	kept := c.tokenOf(s.Primary(), 2, 1)
+	s.exec(padding)
+	c.start(1)
+	c.isToldOnce(loser, "trips:1", tripRow(1, 0))
+	c.reads(c.resume(kept).Get, "trips:2", tripRow(2, 1))
+}
