@@ -78,7 +78,9 @@ func (d *Durability) learnPolicy(primary int) {
 	if m.SyncRule.Needs() > d.policy.needs || slices.ContainsFunc(d.policy.awaited, dropped) {
 		d.continuity.incarnation.Unquorate = max(d.continuity.incarnation.Unquorate, d.secure, d.released)
 	}
-	d.acknowledged = max(d.acknowledged, m.acknowledged())
+	if !flaw.On(flaw.SyncNames) {
+		d.acknowledged = max(d.acknowledged, m.acknowledged())
+	}
 	d.policy = commitPolicy{
 		names: m.SyncStandbys, commits: m.Commits, pending: m.SyncPending || d.predatesAlone(m), borrowed: d.learnClaims(m), awaited: awaited, needs: m.SyncRule.Needs(),
 	}
