@@ -88,11 +88,15 @@ type Place struct {
 	Writer bool
 }
 
+// rememberedRuns is how many the manual says that nodes keep.
+const rememberedRuns = 16
+
 // cannotBeShown reports whether nothing may be left that tells a place from a discarded one. A run can lack its note. And a
 // reader's place can be of a run that wrote nothing, or past its run's end, which only the node that gave it could tell.
 func (c *Checker) cannotBeShown(p Place) bool {
 	end, noted := p.Shard.Noted(p.Run)
-	return p.Run != 0 && (!noted && !p.Shard.NotesAllWriters() || !p.Writer && c.NodeWasLost && p.Position.LSN > end)
+	forgotten := !noted && p.Shard.Promotions+p.Shard.Restarts >= rememberedRuns
+	return p.Run != 0 && (!noted && !p.Shard.NotesAllWriters() || !p.Writer && (c.NodeWasLost || forgotten) && p.Position.LSN > end)
 }
 
 // Lost judges the answer that the store has lost one of some places that the session held. The session

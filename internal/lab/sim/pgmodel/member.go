@@ -140,6 +140,7 @@ func (m *Member) Start() {
 	}
 	m.boot()
 	if m.primary {
+		m.shard.Restarts++
 		m.shown, m.replayed = len(m.log), len(m.log)
 		m.resumed = m.tip().End + minRecordBytes/2 // its checkpoint starts after any part of a record
 		m.append(&Record{})

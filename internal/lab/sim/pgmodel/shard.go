@@ -45,6 +45,8 @@ type Shard struct {
 	// ShowDelay is how much longer than usual a commit may take to show on a primary.
 	ShowDelay  time.Duration
 	Promotions int
+	// Restarts counts those of a primary.
+	Restarts int
 	// Huge makes some transactions so large that they name their keys by a filter.
 	Huge bool
 	// ListedAlone is while some node may know of only one member.
