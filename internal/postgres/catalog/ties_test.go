@@ -11,7 +11,7 @@ import (
 
 func TestAListIsRefusedIfANodeCouldBreakItsTiesInAnotherWay(t *testing.T) {
 	t.Parallel()
-	const worded, whole, top = `text COLLATE "und-x-icu"`, "max_rows: 4", "order: [day desc], limit: 2"
+	const worded, whole, top = "text COLLATE worded", "max_rows: 4", "order: [day desc], limit: 2"
 	cases := []struct {
 		kind, list, unique string
 		served             bool
@@ -29,6 +29,9 @@ func TestAListIsRefusedIfANodeCouldBreakItsTiesInAnotherWay(t *testing.T) {
 		{"varchar(9)", top, "", true}, // the database's collation is C
 	}
 	schema := "CREATE TYPE leg AS ENUM ('pickup', 'dropoff'); CREATE TYPE letter AS ENUM ('a', 'b');"
+	// Not every server has ICU, and not every system a language's locale.
+	schema += `DO $$ BEGIN EXECUTE format('CREATE COLLATION worded FROM %I', (SELECT collname FROM pg_collation WHERE collencoding IN (-1, pg_char_to_encoding('UTF8'))
+		AND (collname = 'und-x-icu' OR collprovider = 'c' AND collcollate NOT IN ('C', 'POSIX')) LIMIT 1)); END $$;`
 	var tables []string
 	for i, c := range cases {
 		schema += fmt.Sprintf("CREATE TABLE t%d (trip int, k %s, day int NOT NULL, PRIMARY KEY (trip, k)); CREATE INDEX ON t%[1]d (trip, day);", i, c.kind)

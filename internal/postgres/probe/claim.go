@@ -3,7 +3,6 @@ package probe
 import (
 	"context"
 	"fmt"
-	"strconv"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -20,13 +19,12 @@ const watchKey, claimKey = 1179800400, 1179800401
 type Claim struct {
 	session *connection
 	home    placement.HomeID
-	key     int
+	key     int32
+	held    []notice
 	found   origin.Company
 }
 
-func homeKey(home placement.HomeID) string {
-	return strconv.FormatUint(xxhash.Sum64String(string(home))>>33, 10)
-}
+func homeKey(home placement.HomeID) int32 { return int32(xxhash.Sum64String(string(home)) >> 33) }
 
 // Exchange follows a probe that worked. Homes ends with the keeper's own, and those before it are no company. It sends
 // nothing once the session relies on its record unopposed. An error releases the budget locks, as a probe's does.
@@ -39,24 +37,25 @@ func (c *Claim) Exchange(ctx context.Context, p *Prober, homes []placement.HomeI
 	if posted && relies && c.found != origin.Claimed {
 		return origin.Alone, nil
 	}
-	var statements, own []string
+	if c.session == next.session {
+		next.held = c.held
+	}
+	var sql string
 	if !posted {
-		statements = append(statements, fmt.Sprintf("SELECT pg_try_advisory_lock_shared(%d, %s);", next.key, homeKey(next.home)))
+		held := []notice{newNotice(next.key, homeKey(next.home))}
+		sql, next.held = replaceSQL(next.held, held), held
 	}
-	if !posted && c.session == next.session {
-		statements = append(statements, fmt.Sprintf("SELECT pg_advisory_unlock_shared(%d, %s);", c.key, homeKey(c.home)))
-	}
+	var own []string
 	for _, home := range homes {
-		own = append(own, homeKey(home))
+		own = append(own, fmt.Sprint(homeKey(home)))
 	}
-	look := fmt.Sprintf("SELECT bool_or(classid = %d), bool_or(classid = %d) %s AND database = %d AND objid::bigint NOT IN (%s)",
-		claimKey, watchKey, fromNotices, p.session.database, strings.Join(own, ", "))
-	r, err := p.aside(ctx, strings.Join(statements, "")+look)
+	r, err := p.aside(ctx, sql+fmt.Sprintf("SELECT bool_or(%s), bool_or(%s) %s AND database = %d AND objid::bigint NOT IN (%s)",
+		hasKey(claimKey), hasKey(watchKey), fromNotices, p.session.database, strings.Join(own, ", ")))
+	if err == nil && !posted {
+		err = p.takePosted(r)
+	}
 	if err != nil {
 		return origin.Alone, err
-	}
-	for range statements {
-		r.row(1)
 	}
 	switch others := r.row(2); {
 	case others[0] == "t":

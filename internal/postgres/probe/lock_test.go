@@ -12,8 +12,10 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres/setup"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 var none, first, second, both = origin.Locks{}, origin.Locks{true, false}, origin.Locks{false, true}, origin.Locks{true, true}
@@ -170,4 +172,32 @@ func TestOnlyALoginThatCouldAdmitAPrimaryGetsSamples(t *testing.T) {
 	shard.Exec(setup.SQL(shard.Spec, 0, "second"))
 	admits(p)
 	admits(former)
+}
+
+func TestAnotherRolesLocksHideNoKeeperFromAnother(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{})
+	m, own := shard.Primary(), protocol.Edition{Cluster: 4 << 20, Decisions: 3, Changes: 5}
+	tell := func(home placement.HomeID, edition protocol.Edition) (testProber, origin.Company, protocol.Edition) {
+		p := open(t, shard, m)
+		p.lifetime = time.Hour
+		p.take(none)
+		company, err := new(Claim).Exchange(t.Context(), p.Prober, []placement.HomeID{home}, true)
+		shardtest.Must(t, err)
+		seen, err := new(Notices).Exchange(t.Context(), p.Prober, edition, true)
+		shardtest.Must(t, err)
+		return p, company, seen
+	}
+	p, _, _ := tell("a", own)
+	squat := pgtest.Value[string](t, m, "SELECT string_agg(format('SELECT pg_advisory_lock(%s, %s)', classid, objid), ';') FROM pg_locks WHERE locktype = 'advisory'")
+	p.Close()
+	visit(t, shard, m, squat)
+
+	tell("a", own)
+	if _, company, seen := tell("a", protocol.Edition{Cluster: own.Cluster}); company != origin.Alone || seen != own {
+		t.Errorf("its partner finds %v, and edition %+v", company, seen)
+	}
+	if _, company, seen := tell("b", protocol.Edition{Cluster: 9 << 20}); company != origin.Claimed || seen.Changes != AnotherCluster {
+		t.Errorf("another cluster finds %v, and edition %+v", company, seen)
+	}
 }

@@ -68,7 +68,8 @@ BEGIN
   END IF;
   -- A command names the table that it renames, and has locked the partition that it detaches.
   PERFORM freshet.unguard(ARRAY(SELECT part FROM freshet.surplus() part, coalesce(pg_partition_root(part)::oid, part) root
-    WHERE among IS NULL OR root = ANY (among) OR root IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock')));
+    WHERE root = ANY (among) OR root IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock')
+      OR among IS NULL AND freshet.lock_if_free(root)));
   FOR k IN SELECT * FROM freshet.tables_to_guard() g WHERE among IS NULL OR ARRAY[relation, pg_partition_root(relation)] && among LOOP
     untested := freshet.guard(k, false, at_once);
     -- Triggers that are not yet always enabled have no stamp, so their turn comes at the commit.

@@ -41,6 +41,9 @@ const (
 		GRANT SELECT ON trips TO mover; CREATE TABLE private (id int PRIMARY KEY);
 		ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO app WITH GRANT OPTION; ALTER DEFAULT PRIVILEGES GRANT ALL ON SEQUENCES TO app;
 		ALTER DEFAULT PRIVILEGES GRANT ALL ON FUNCTIONS TO app; ALTER DEFAULT PRIVILEGES GRANT ALL ON SCHEMAS TO app;`
+	// withAdmin makes a role that can run the set-up, but is no superuser.
+	withAdmin = `CREATE ROLE admin; ALTER TABLE trips OWNER TO admin; GRANT pg_read_all_stats TO admin;
+		DO $$ BEGIN EXECUTE format('GRANT CREATE ON DATABASE %I TO admin', current_database()); END $$;`
 	// oldMoversGrants are those that the manual had until format 5.
 	oldMoversGrants = "GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA freshet TO mover; GRANT INSERT, UPDATE ON ALL TABLES IN SCHEMA freshet TO mover;"
 )
@@ -218,8 +221,7 @@ func TestTheSetUpRunsNothingThatALesserRoleLeftInItsWay(t *testing.T) {
 func TestASuperuserRepeatsALesserRolesSetUpOnlyIfItTrustsThatRole(t *testing.T) {
 	t.Parallel()
 	m := pgtest.Start(t, pgtest.Options{}).Primary()
-	pgtest.Exec(t, m, tripsSQL+`; CREATE ROLE admin; ALTER TABLE trips OWNER TO admin; GRANT pg_read_all_stats TO admin;
-		DO $$ BEGIN EXECUTE format('GRANT CREATE ON DATABASE %I TO admin', current_database()); END $$`)
+	pgtest.Exec(t, m, tripsSQL+";"+withAdmin)
 	const asAdmin = "SET SESSION AUTHORIZATION admin;"
 	pgtest.Exec(t, m, asAdmin+read(t, "testdata/format4.sql"))
 	expectError(t, m, presentSetUp(), "belongs to role admin")
@@ -274,4 +276,19 @@ func TestFormat4IsUpgradedWithNoFailedWriteOrToken(t *testing.T) {
 		}
 	})
 	expect(t, m, "SELECT (format, freshet.seal(), freshet.unadmitted()) FROM freshet.shard", "(5,"+seal+",f)")
+}
+
+func TestAStrangersTriggersHoldUpNoMigration(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{"", "SET SESSION AUTHORIZATION admin;"} {
+		m := pgtest.Start(t, pgtest.Options{}).Primary()
+		pgtest.Exec(t, m, tripsSQL+";"+withRoles+withAdmin+"CREATE SCHEMA own AUTHORIZATION visitor")
+		pgtest.Exec(t, m, role+presentSetUp())
+		visitor := pgtest.Connect(t, shardtest.URLOf(t, m, "visitor"))
+		for _, table := range []string{"pg_temp.t", "own.t"} {
+			run(t, visitor, fmt.Sprintf("CREATE TABLE %s (); CREATE TRIGGER freshet_insert AFTER INSERT ON %[1]s EXECUTE FUNCTION freshet.interlock('timeline')", table))
+		}
+		run(t, visitor, "BEGIN; TABLE pg_temp.t; TABLE own.t")
+		pgtest.Exec(t, m, role+"SET lock_timeout = '10s'; ALTER TABLE trips ADD fare int; SELECT freshet.publish()")
+	}
 }

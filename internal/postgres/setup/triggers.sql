@@ -203,7 +203,7 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.triggered() RETURNS SETOF oid
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   SELECT oid FROM pg_class WHERE oid IN (SELECT tgrelid FROM pg_trigger WHERE tgfoid = 'freshet.interlock'::regproc)
-    AND relpersistence <> 't' AND pg_has_role(relowner, 'USAGE') AND has_schema_privilege(relnamespace, 'USAGE')
+    AND relpersistence <> 't' AND relkind <> 'v' AND pg_has_role(relowner, 'USAGE') AND has_schema_privilege(relnamespace, 'USAGE')
 $$;
 
 -- The first step of a removal. DROP SCHEMA would lock all the tables and freshet.admitted at once, and so deadlock with their writers.
@@ -222,6 +222,17 @@ BEGIN
     SET LOCAL search_path = pg_catalog, pg_temp;
   END LOOP;
   PERFORM freshet.set_name_slot(NULL);
+END
+$$;
+
+-- Locks a table and its partitions unless that would wait, as it could for ever for a stranger's table.
+CREATE OR REPLACE FUNCTION freshet.lock_if_free(relation regclass) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  EXECUTE format('LOCK %s NOWAIT', relation);
+  RETURN true;
+EXCEPTION WHEN lock_not_available OR wrong_object_type THEN
+  RETURN false;
 END
 $$;
 
