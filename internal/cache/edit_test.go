@@ -99,18 +99,20 @@ func TestABurstOfEditsDropsALargeListAndNoSmallOne(t *testing.T) {
 		kept           bool
 	}{
 		"small":               {20, 200, 0, true},
+		"ordinary":            {150, 60, 0, true},
 		"large rows":          {100, 10_000, 0, false},
 		"many rows":           {1000, 4, 0, false},
 		"large, and at peace": {100, 10_000, 5 * time.Millisecond, true},
 	} {
 		c, rows := listFeed(memory.New(256<<20), 1000), make([]list.Row, h.rows)
 		for i := range rows {
-			rows[i] = list.Row{ID: fmt.Appendf(nil, "%08d", i), JSON: []byte(strings.Repeat("1", h.rowBytes))}
+			rows[i] = list.Row{ID: fmt.Appendf(nil, "%016d", i), JSON: []byte(strings.Repeat("1", h.rowBytes))}
 		}
 		c.storeList("t:7", memory.Meta{Lower: 120, Upper: 120}, rows...)
 		var burst []origin.Commit
-		for at := wal.LSN(121); at <= 420; at++ {
-			if burst = append(burst, editing(at, "-gone")); h.pause > 0 || at == 420 {
+		last := wal.LSN(120 + min(3000, 300_000_000/(h.rows*h.rowBytes)))
+		for at := wal.LSN(121); at <= last; at++ {
+			if burst = append(burst, editing(at, "-gone")); h.pause > 0 || at == last {
 				c.now = c.now.Add(h.pause)
 				c.feed(at, burst...)
 				burst = nil

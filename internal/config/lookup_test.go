@@ -56,7 +56,7 @@ func TestAWhereThatCouldMeanSomethingElseIsRejected(t *testing.T) {
 	for _, typed := range []string{
 		"!= cancelled", "! cancelled", "!cancelled", "!not cancelled", "!!not cancelled", "&x ! cancelled", "! 'cancelled'", "!= null", "! null", "!in [a, b]", "! [a]", "[a, ! b]",
 		"<> cancelled", "not cancelled", "NOT IN (a, b)", "is null", "is not null", "not  null", "notnull", "not_null", "[not, a]", "-cancelled", "~cancelled", "neq.a",
-		"requested, riding", "a|b", "a/b", "a or b", "= a", "<5", ">5", "1..5", "a*", "a%", "now()", `"!= cancelled"`, "'<> a'", "'> 5'",
+		"requested, riding", "a|b", "a or b", "= a", "<5", ">5", "1..5", "a*", "a%", "now()", `"!= cancelled"`, "'<> a'", "'> 5'",
 	} {
 		wheres = append(wheres, "\n    s: "+typed)
 	}
@@ -69,7 +69,8 @@ func TestAWhereThatCouldMeanSomethingElseIsRejected(t *testing.T) {
 	}
 	for typed, want := range map[string]string{
 		"-5": "-5", "in-progress": "in-progress", "not_started": "not_started", "v1.2": "v1.2", "zürich # !": "zürich",
-		`"a, b"`: "a, b", `"not cancelled"`: "not cancelled", "'<18'": "<18", "'hi!'": "hi!", `!!str "!= a"`: "!= a", "''": "",
+		`"a, b"`: "a, b", `"not cancelled"`: "not cancelled", "'<18'": "<18", "'hi!'": "hi!", `{text: "!= a"}`: "!= a", "''": "",
+		"in progress": "in progress", "image/png": "image/png", "[{text: not null}]": "not null",
 	} {
 		if n, err := read("\n    s: " + typed); err != nil || !reflect.DeepEqual(n.Spec.Tables[0].Where, Where{"s": {Values: []string{want}}}) {
 			t.Errorf("%s is not read as %q: %v", typed, want, err)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -42,7 +41,11 @@ type Condition struct {
 func (c Condition) MarshalYAML() (any, error) {
 	list := &yaml.Node{Kind: yaml.SequenceNode, Style: yaml.FlowStyle}
 	for _, value := range c.Values {
-		list.Content = append(list.Content, &yaml.Node{Kind: yaml.ScalarNode, Style: yaml.DoubleQuotedStyle, Value: value})
+		item := &yaml.Node{Kind: yaml.ScalarNode, Style: yaml.DoubleQuotedStyle, Value: value}
+		if NeedsMark(value) {
+			item = &yaml.Node{Kind: yaml.MappingNode, Content: []*yaml.Node{{Kind: yaml.ScalarNode, Value: textKey}, item}}
+		}
+		list.Content = append(list.Content, item)
 	}
 	if c.Null {
 		list.Content = append(list.Content, &yaml.Node{Kind: yaml.ScalarNode, Value: "null"})
@@ -82,16 +85,22 @@ func (d *document) condition(setting string, n *yaml.Node) (c Condition) {
 	}
 	for _, item := range items {
 		item = unaliased(item)
+		marked := isMarkedText(item)
+		if marked {
+			item = unaliased(item.Content[1])
+		}
 		switch {
 		case item.Kind != yaml.ScalarNode, strings.ContainsRune(item.Value, 0), isNull(item) && item.Value == "":
 			d.fail(setting, "must be a value, a list of values, null, or not null; for any other test, store its result in a column")
+		case marked:
+			c.Values = append(c.Values, item.Value)
 		case isNull(item):
 			c.Null = true
 		case item.Style == 0 && strings.EqualFold(item.Value, notNull):
 			c.NotNull = true
 		case mayBeATest(item):
 			d.fail(setting, fmt.Sprintf("%q looks like a test or a list, but would be taken as one text; "+
-				"list the values that pass, as in [requested, riding], or if it is a text, write %s", item.Value, asText(item.Value)))
+				"list the values that pass, as in [requested, riding], or if it is a text, write %s", item.Value, MarkText(item.Value)))
 		default:
 			c.Values = append(c.Values, item.Value)
 		}
@@ -105,29 +114,37 @@ func (d *document) condition(setting string, n *yaml.Node) (c Condition) {
 }
 
 var (
-	oneWord = regexp.MustCompile(`^([-+]?[0-9]+|[\pL\pM\pN_]+([-.][\pL\pM\pN_]+)*)$`)
-	// testWord is one word that other languages have for a test.
-	testWord   = regexp.MustCompile(`(?i)^(not|nil|(is[-_.]?)?(no[tn][-_.]?)?null|(not|neq|eq|gte?|lte?|is)\..*)$`)
+	// plainText has none of the signs of a comparison, a list, a range or a pattern.
+	plainText = regexp.MustCompile(`^([-+]?[0-9]+|[\pL\pM\pN_]+([-./:@+' ][\pL\pM\pN_]+)*)$`)
+	// testWord finds what SQL and other languages have for a test.
+	testWord   = regexp.MustCompile(`(?i)(^| )(not|and|or|but|except|i?like|between|than|(is[-_.]?)?(no[tn][-_.]?)?(null|nil))( |$)|^(not|n?eq|ne|gte?|lte?|is)[.: ]`)
 	comparison = regexp.MustCompile(`^\s*(!=|<>|[!<>=]=?\s)`)
 )
 
-// mayBeATest reports whether the writer of a value may not have meant that very text. YAML's own rules make people quote a comparison.
-func mayBeATest(n *yaml.Node) bool {
-	switch {
-	case n.Style&yaml.TaggedStyle != 0 && n.Tag == "!!str":
-		return false
-	case n.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) != 0:
-		return comparison.MatchString(n.Value)
-	}
-	return !oneWord.MatchString(n.Value) || testWord.MatchString(n.Value)
+// textKey marks a value as meant, as in {text: not started}. Unlike quotes, that outlasts a tool which rewrites the file.
+const textKey = "text"
+
+func isMarkedText(n *yaml.Node) bool {
+	return n.Kind == yaml.MappingNode && len(n.Content) == 2 && n.Content[0].Value == textKey && !isNull(n.Content[1])
 }
 
-// asText returns a value as a file can have it beyond doubt.
-func asText(value string) string {
-	if comparison.MatchString(value) {
-		return "!!str " + strconv.Quote(value)
+// NeedsQuotes reports whether a value looks like more than a text.
+func NeedsQuotes(value string) bool {
+	return !plainText.MatchString(value) || testWord.MatchString(value)
+}
+
+// NeedsMark reports whether quotes are not enough to make a value a text. YAML's own rules make people quote a comparison.
+func NeedsMark(value string) bool { return comparison.MatchString(value) }
+
+// MarkText returns a value as a file can have it beyond doubt.
+func MarkText(value string) string { return fmt.Sprintf("{%s: %q}", textKey, value) }
+
+// mayBeATest reports whether the writer of a value may not have meant that very text.
+func mayBeATest(n *yaml.Node) bool {
+	if n.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) != 0 {
+		return NeedsMark(n.Value)
 	}
-	return strconv.Quote(value)
+	return NeedsQuotes(n.Value)
 }
 
 func unaliased(n *yaml.Node) *yaml.Node {

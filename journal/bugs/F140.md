@@ -11,10 +11,12 @@ YAML takes `!=` for a tag, which was ignored, and any other words for one text.
 
 ## Fix
 The whole file may have no tag but those of YAML's own types. The parser leaves no trace of a lone `!`, so that is looked for in the text.
-A value of `where` without quotes must be one word, and not a usual name for a test. In quotes it may not begin as a comparison does, since people add quotes to get past YAML. `!!str` marks any text as meant.
+A value of `where` without quotes may have no sign or word of a test. In quotes it may not begin as a comparison does, since people add quotes to get past YAML. `{text: ...}` marks any text as meant. The first rule was [too strict](Y305.md).
+
+**Left:** Helm drops the tag before the chart sees its values. `!= cancelled` and `cancelled` then give the same file, so nothing can tell them apart.
 
 ## Cost
-A file with a text of several words and no quotes needs them now.
+A file with a text such as `not started` and no quotes needs them now.
 
 ## Test
-`TestAWhereThatCouldMeanSomethingElseIsRejected`.
+`TestAWhereThatCouldMeanSomethingElseIsRejected`. `TestANegationInTheValuesIsNotRenderedAsItsOpposite` is expected to fail.

@@ -12,11 +12,11 @@ import (
 // That work is counted in bytes copied, of which a processor does a few billion a second.
 const (
 	// indexWeight is how much more a byte of a list's index costs, since that is parsed row by row.
-	indexWeight = 16
+	indexWeight = 6
 	// slightEdit is not counted. It takes a few times as long as any other change.
 	slightEdit = 16 << 10
 	// The others may take editRate a second, and editBurst at once.
-	editRate, editBurst = 256 << 20, 32 << 20
+	editRate, editBurst = 512 << 20, 192 << 20
 )
 
 // Effort limits what all of a node's shards spend on editing large lists. One that it cannot afford to edit is dropped. The zero Effort is ready.

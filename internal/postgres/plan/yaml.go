@@ -72,10 +72,19 @@ func whereText(where config.Where) string {
 	var settings []setting
 	for _, name := range slices.Sorted(maps.Keys(where)) {
 		c := where[name]
-		value := sequence(c.Values)
+		var more []string
+		for _, text := range c.Values {
+			if config.NeedsMark(text) {
+				more = append(more, config.MarkText(text))
+			} else if config.NeedsQuotes(text) {
+				more = append(more, strconv.Quote(text))
+			}
+		}
 		if c.Null {
-			value = sequence(c.Values, "null")
-		} else if c.NotNull {
+			more = append(more, "null")
+		}
+		value := sequence(slices.DeleteFunc(slices.Clone(c.Values), config.NeedsQuotes), more...)
+		if c.NotNull {
 			value = "not null"
 		}
 		settings = append(settings, setting{scalar(name), value})
