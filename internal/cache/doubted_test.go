@@ -9,7 +9,7 @@ import (
 	"github.com/freshet/freshet/internal/protocol"
 )
 
-// A node that had not heard of the restart gave a token for the new run's log, in the old run's name.
+// A node that had not heard of the restart gave a token for the new run's log, in the old run's name. It has since told how far it got.
 func TestADoubtAboutAPromotionIsNoLossAtALaterRestart(t *testing.T) {
 	for name, c := range map[string]struct {
 		resumed         wal.LSN
@@ -22,6 +22,9 @@ func TestADoubtAboutAPromotionIsNoLossAtALaterRestart(t *testing.T) {
 		n := newLateFeed()
 		n.primaryHolds(200, &protocol.Feed{To: 200})
 		read := token.Part{Epoch: 1, Incarnation: token.IncarnationOf(n.report.Incarnation.Booted), Position: wal.Position{Timeline: 1, LSN: 250}}
+		whole := wal.SeamAt(wal.Never)
+		n.report.Lineage = &protocol.Lineage{Booted: 2e6, History: n.report.History,
+			Earlier: []protocol.Run{{Booted: n.report.Incarnation.Booted, History: n.report.History, Wrote: whole, Kept: whole, Named: 250}}}
 		n.report.Incarnation = protocol.Incarnation{Member: "m0", Booted: 2e6, Resumed: c.resumed, Lost: true, Doubted: c.doubted}
 		n.primaryHolds(300, &protocol.Feed{To: 260})
 		n.primaryHolds(300, &protocol.Feed{To: 300, Commits: []origin.Commit{changing(300, "t:1")}})

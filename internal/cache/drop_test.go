@@ -169,6 +169,7 @@ func (c *lateFeed) mismatch(t *testing.T, at wal.LSN, second string) {
 // A primary flushes a rewrite of the table before it shows it. A replica's fill at that position has the new row.
 func TestTheMonitorDoesNotJudgeByAPositionThatAPrimaryHasOnlyReached(t *testing.T) {
 	c := newLateFeed()
+	c.report.Incarnation.Seen = c.now
 	c.report.Source = &protocol.Source{Primary: true}
 	c.feed(105, origin.Commit{End: 105, Changes: []origin.Change{{Key: "t:2", Op: origin.Invalidate}}})
 	fill := func(row string) {

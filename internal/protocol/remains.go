@@ -17,6 +17,8 @@ type Remains struct {
 	Epoch keyspace.Epoch
 	// Emptied says that the shard had given up all its buckets, and that its log was confirmed after that.
 	Emptied bool
+	// Handed says that other shards had also taken them, while it still had this log.
+	Handed bool `json:",omitempty"`
 	// Abandoned has the buckets that it still owned when it fell silent. They may have been seized, under a set-up that does not record that.
 	Abandoned keyspace.Buckets `json:",omitempty"`
 	// Buckets is how many there were then, or zero if that is not known. A split leaves each key in a bucket of the same remainder.
@@ -62,7 +64,7 @@ func (r *Remains) SaysAsMuch(other *Remains) bool {
 		sameQuorum := a.Safe == b.Safe || a.History.Equal(r.History) && max(a.Safe, b.Safe) != wal.Never
 		return a.Is(&b) && sameCuts && sameQuorum && a.Heritage == b.Heritage && a.Recovery == b.Recovery && a.HasWritten() == b.HasWritten() && (a.Held == b.Held || a.Booted == r.Booted)
 	}
-	sameBuckets := r.Epoch == other.Epoch && r.Emptied == other.Emptied && slices.Equal(r.Abandoned, other.Abandoned)
+	sameBuckets := r.Epoch == other.Epoch && r.Emptied == other.Emptied && r.Handed == other.Handed && slices.Equal(r.Abandoned, other.Abandoned)
 	sameNotes := origin.StampOfNotes(r.Notes) == origin.StampOfNotes(other.Notes)
 	return sameBuckets && sameNotes && r.Added == other.Added && r.Booted == other.Booted && r.History.Equal(other.History) && slices.EqualFunc(r.Runs, other.Runs, sameRun)
 }

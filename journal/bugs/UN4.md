@@ -15,9 +15,11 @@ The accounts that name a part are asked first, be they the node's own or etcd's.
 
 A seizure in place of a take, at an epoch below the token's, also went unreported once the emptied shard was removed. A claim that does not follow from that shard's release now counts.
 
+An account now also says whether the shard's releases were taken while it still had that log. If not, the account of a rebuilt shard that followed it can still call the part lost.
+Until then a write that was never moved got no `LOST` after the removal, which a second tester (a model) showed as D211. If they were, the rebuilt shard no longer judges the part.
+
 ## Still open
-While the rebuilt shard is listed, it still judges the part, and has lost the whole log. So a write that had been moved gets a false `LOST`.
-Once that shard is removed, the old account judges, and a write that was never moved gets none.
+A node without etcd keeps no account of a shard that is still listed. So while the rebuilt shard is, a write that had been moved gets a false `LOST` there.
 
 ## A fix that was wrong
 b2cdf129 spared a part if an account said that the log had it when the shard was emptied, another shard owned its bucket, and that had never been seized.
@@ -28,9 +30,9 @@ It argued that a take checks the rows against the receipt. But that may be the r
 3. The operator releases the buckets again, at the same epoch, and shard 0 takes them.
 
 On real servers the session got the old row and no `LOST`: restored or rebuilt, with etcd or without. The simulator had not noticed, since the rule changed no verdict in 6,000 seeds. The rule is gone.
-A sound one must tie the take to the release that was seen, as by the receipt's digest. That was not built.
+A sound one must tie the take to the release that was seen.
 
 ## Test
 `TestOfTwoShardsWithOneNumberTheOneThatAPartNamesJudgesIt` and `TestASeizureInPlaceOfATakeIsReportedOnceTheEmptiedShardIsRemoved` each fail without their fix.
-`TestAWriteThatIsLostBetweenTwoReleasesOfItsBucketIsReported` has the history above. Only its check after a rebuilt shard's removal is expected to fail.
-`TestRebuildingAnEmptiedShardChangesNoReportOfALoss` and `TestAWriteThatWasMovedIsNotReportedWhileItsRebuiltShardIsListed` expect the false `LOST`, and require the true ones.
+`TestAWriteThatIsLostBetweenTwoReleasesOfItsBucketIsReported` has the history above. Its check after a rebuilt shard's removal was expected to fail, and passes.
+`TestRebuildingAnEmptiedShardChangesNoReportOfALoss` and `TestAWriteThatWasMovedIsNotReportedWhileItsRebuiltShardIsListed` expect a lone node's false `LOST`, and require the true ones.

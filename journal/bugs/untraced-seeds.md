@@ -1,9 +1,19 @@
-# untraced-seeds: Violations in the simulator whose cause is unknown (open)
+# untraced-seeds: A spot check accused a right entry after a rollback
 
-Each fails at 49bf700. None has been traced, so it may be the model's fault or the product's. `TestSeedsOfOpenBugs` keeps one seed of each kind.
+## Found by
+The simulator: seed 18127928 of `TestRandomRollbacksLeaveNoStaleRow` at 49bf700. Seeds 18001757 and 18008399, which were listed beside it, are under [D204](D204.md).
 
-| Test | Seed | Violation |
-| --- | --- | --- |
-| `TestRandomRollbacksLeaveNoStaleRow` | 18127928 | A node's spot check found an entry that differed from the store. |
+## How it showed
+A node reported that an entry differed from the store, and removed it. That was taken for a wrong entry.
 
-Seeds 18001757 and 18008399, which passed the origin limit, are under [D204](D204.md).
+## Cause
+The entry was right. The check's own fill had read a commit that the stream never brought, and that a rollback of the primary's machine then discarded. Once the feed had passed that position on the new log, the two were compared. No read was wrong.
+
+## Fix
+A check is dropped if the node has allowed for a rollback, or started over, since it asked for the fill.
+
+## Cost
+No entry is checked while no keeper hears the primary.
+
+## Test
+`TestASpotCheckFromBeforeARollbackAccusesNoEntry` failed in 22 of its 100 seeds without the fix.

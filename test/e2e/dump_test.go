@@ -16,11 +16,16 @@ func (s *shard) dump() (restore func(options ...string)) {
 	archive, err := installation.Command("pg_dump", "--format=custom", s.Primary().DSN).Output()
 	check(s.t, err)
 	return func(options ...string) {
-		command := installation.Command("pg_restore", append(options, "--clean", "--if-exists", "--dbname", s.Primary().DSN)...)
-		command.Stdin = bytes.NewReader(archive)
-		if output, err := command.CombinedOutput(); err != nil {
-			s.t.Fatalf("pg_restore: %v\n%s", err, output)
-		}
+		// One transaction that locks every table can deadlock with any query of two, and then changes nothing.
+		eventually(s.t, func() error {
+			command := installation.Command("pg_restore", append(options, "--clean", "--if-exists", "--dbname", s.Primary().DSN)...)
+			command.Stdin = bytes.NewReader(archive)
+			output, err := command.CombinedOutput()
+			if err != nil && !bytes.Contains(output, []byte("deadlock detected")) {
+				s.t.Fatalf("pg_restore: %v\n%s", err, output)
+			}
+			return err
+		})
 	}
 }
 

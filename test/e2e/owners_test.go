@@ -19,11 +19,16 @@ const fourBuckets = "routing: {by: modulo, buckets: 4, initial_shards: 2}"
 // remembers waits until etcd, if there is one, has heard of a bucket's owner.
 func (c *tier) remembers(bucket int, want origin.Tenure) {
 	c.Helper()
+	c.awaitOwner(bucket, func(seen origin.Owner) bool { return seen.Served == want })
+}
+
+func (c *tier) awaitOwner(bucket int, condition func(origin.Owner) bool) {
+	c.Helper()
 	file, err := config.Load(c.nodes[0].file)
 	check(c.T, err)
 	eventually(c.T, func() error {
 		owners, err := cluster.InspectOwners(c.Context(), file.Etcd)
-		return complain(file.Etcd == nil || bucket < len(owners.Buckets) && owners.Buckets[bucket].Served == want, "etcd has %v, %v", owners, err)
+		return complain(file.Etcd == nil || bucket < len(owners.Buckets) && condition(owners.Buckets[bucket]), "etcd has %v, %v", owners, err)
 	})
 }
 

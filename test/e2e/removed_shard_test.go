@@ -96,7 +96,7 @@ func TestRebuildingAnEmptiedShardChangesNoReportOfALoss(t *testing.T) {
 		c.shards[0].setRev(5, 1)
 		c.follows("trips:5", tripRow(5, 1))
 		if nodes > 1 {
-			c.awaitEmptied(true)
+			c.awaitAccount(func(account protocol.Remains) bool { return account.Handed })
 		}
 		// This waits until the node has heard from the emptied shard.
 		c.reads(c.resume(survivor).Get, "trips:3", tripRow(3, 1))
@@ -120,6 +120,8 @@ func TestRebuildingAnEmptiedShardChangesNoReportOfALoss(t *testing.T) {
 		if judge(); nodes > 1 {
 			c.replaceNodes()
 			judge()
+			check(t, falseAlarm)
+			return
 		}
 		knownbug.Expect(t, "UN4", falseAlarm)
 	})
@@ -158,11 +160,7 @@ func TestAWriteThatIsLostBetweenTwoReleasesOfItsBucketIsReported(t *testing.T) {
 		c.follows("trips:1", tripRow(1, 0))
 		c.isToldOnce(loser, "trips:1", tripRow(1, 0))
 		c.removeLastShard()
-		if h.rebuilt {
-			knownbug.Expect(t, "UN4", c.untold(c.resume(loser), "trips:1"))
-		} else {
-			c.isToldOnce(loser, "trips:1", tripRow(1, 0))
-		}
+		c.isToldOnce(loser, "trips:1", tripRow(1, 0))
 	})
 }
 

@@ -92,7 +92,7 @@ func (ks *Keepers) beginLapse(now clock.Instant) {
 		ks.trustEarlierStreams()
 		ks.shard.dropFillsPast(ks.shard.vouched)
 	}
-	ks.lapse.at, ks.lapse.until = now, 0
+	ks.lapse.at, ks.lapse.until, ks.shard.next.LapsedAt = now, 0, now
 }
 
 // trustEarlierStreams trusts those that had reached the applied position before the lapse. A failover can bring that back to more of them.

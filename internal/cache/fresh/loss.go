@@ -123,7 +123,9 @@ func (t *session) forgetLost(l *Layout, v *View) (loss string) {
 			_, end := written.judge(part, t.read.Arrived)
 			// A doubt also counts as a loss. The write may then be in the log after all, and is still owed.
 			end = max(end, written.Applied, written.Lineage.progress.Held)
-			part.Badge = written.Badge
+			if part.Badge != written.Badge { // Its epoch is of another set-up too.
+				part.Badge, part.Epoch = written.Badge, l.Epoch(part.Shard)
+			}
 			written.place(part, wal.Position{Timeline: written.History.Timeline, LSN: min(end, part.Position.LSN)})
 		}
 	}

@@ -55,6 +55,9 @@ func (l *Layout) vet(routes []Route, rivals map[keyspace.Bucket]keyspace.Epoch, 
 			if c.Seized {
 				sighting.Seized = tenure
 			}
+			if c.Owned && l.contacts[id].rivalled && l.rivalled(keyspace.Shard(id), c) {
+				sighting.Rivalled = tenure
+			}
 			seen[c.Bucket] = seen[c.Bucket].Join(sighting)
 		}
 	}
@@ -75,7 +78,7 @@ func (l *Layout) vet(routes []Route, rivals map[keyspace.Bucket]keyspace.Epoch, 
 		}
 	}
 	l.Owners, _ = l.Owners.Join(origin.Owners{Buckets: seen, Watches: watches})
-	l.noteSeizures()
+	l.noteSeizures(routes)
 }
 
 // doubt holds the only claim to own a bucket against what has been seen of it. Complete says that every shard has been heard.
@@ -86,7 +89,7 @@ func (l *Layout) doubt(c Claim, seen origin.Owner, rival keyspace.Epoch, complet
 	silent := func(s keyspace.Shard) bool { return int(s) < len(l.Facts) && unheard(l.Facts[s]) }
 	switch {
 	case len(l.Facts) == 1:
-	case seen.Outdates(tenure, !silent(seen.Released.Shard)):
+	case seen.Outdates(tenure, int(seen.Released.Shard) < len(l.Facts) && !silent(seen.Released.Shard)):
 		return wentBack
 	case rival != 0 && (c.Epoch <= rival || !byOperator && tenure != seen.Served):
 		return rivalUnheard

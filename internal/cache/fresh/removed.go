@@ -10,6 +10,7 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -39,6 +40,7 @@ func (l *Layout) remains(id keyspace.Shard) (protocol.Remains, bool) {
 	if ownership != nil {
 		owned := ownership.Owned()
 		r.Epoch, r.Emptied = ownership.Epoch, len(owned) == 0 && v.confirmed(v.FactsAt)
+		r.Handed = r.Emptied && !slices.ContainsFunc(ownership.Claims, func(c origin.Claim) bool { return !l.takenFrom(v, c) })
 		// The release of a shard that is not silent may only be on its way.
 		if int(id) < len(l.contacts) && l.contacts[id].silent {
 			r.Abandoned = owned
@@ -48,6 +50,12 @@ func (l *Layout) remains(id keyspace.Shard) (protocol.Remains, bool) {
 		}
 	}
 	return r, v.History.System != 0 && g.replaced == nil
+}
+
+// takenFrom reports whether a shard's release has been taken up, and the shard has answered since.
+func (l *Layout) takenFrom(v *View, release origin.Claim) bool {
+	r := l.Route(release.Bucket)
+	return r != nil && r.Epoch > release.Epoch && v.confirmed(l.View(r.Shard).FactsAt)
 }
 
 // Present returns the account of a shard that is in the store, and whether it is fit to replace etcd's.
@@ -163,10 +171,12 @@ func (l *Layout) accountOf(part *token.Part) *removal {
 	return nil
 }
 
-// recordsRemoval reports whether etcd has a part's shard as removed. Only its account can then judge the part.
+// recordsRemoval reports whether etcd has a part's shard as removed, or as having handed over all its rows. Only its account can then judge the part.
 // A node that was away until the next shard had its number takes that for a restore, and tells the others so.
 func (l *Layout) recordsRemoval(part *token.Part) bool {
-	return slices.ContainsFunc(l.recorded, func(r removal) bool { return r.Removed && r.Shard == part.Shard && r.names(part) })
+	return slices.ContainsFunc(l.recorded, func(r removal) bool {
+		return (r.Removed || r.Handed && part.Epoch < r.Epoch) && r.Shard == part.Shard && r.names(part)
+	})
 }
 
 // lostWithShard reports whether the last account of a shard that has left calls a part lost, for a read of a key or of any.
@@ -185,8 +195,24 @@ func (l *Layout) lostWithShard(part *token.Part, key []byte) bool {
 				continue
 			}
 			if gone, sure := last.judge(l, part, key); sure {
-				return gone
+				return gone || !last.Handed && l.lostInRebuilding(part, last)
 			}
+		}
+	}
+	return false
+}
+
+// lostInRebuilding reports whether another set-up, which has since left too, took a shard's place without a part's log:
+//
+//  1. A shard takes a write, and releases its buckets. Its account says that it was emptied and lost nothing.
+//  2. Its server is rebuilt without the write. It releases the buckets again, and that release is the one that is taken.
+func (l *Layout) lostInRebuilding(part *token.Part, of *removal) bool {
+	v := l.View(part.Shard)
+	for later := range l.accounts(part.Shard) {
+		if later.Name() == of.Name() || v != nil && v.Badge == later.Badge || !later.Emptied || later.view.Lineage.find(part) == nil {
+			continue
+		} else if f, _ := later.view.judge(part, clock.Never); f >= doubtful {
+			return true
 		}
 	}
 	return false

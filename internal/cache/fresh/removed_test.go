@@ -206,15 +206,17 @@ func emptied(v *View) *Layout {
 func TestOfTwoShardsWithOneNumberTheOneThatAPartNamesJudgesIt(t *testing.T) {
 	const first, second = keyspace.LeastBadge, keyspace.LeastBadge + 1
 	for name, c := range map[string]struct {
-		badge keyspace.Badge
-		then  wal.History
-		lost  bool
+		badge        keyspace.Badge
+		then         wal.History
+		handed, lost bool
 	}{
-		"lost by the second in a failover":            {second, forkAt(500), true},
-		"moved before the first's server was rebuilt": {first, wal.History{System: 2, Timeline: 1}, false},
+		"lost by the second in a failover":            {second, forkAt(500), true, true},
+		"moved before the first's server was rebuilt": {first, wal.History{System: 2, Timeline: 1}, true, false},
+		"only released before that":                   {first, wal.History{System: 2, Timeline: 1}, false, true},
 	} {
 		part := token.Part{Shard: 1, Badge: c.badge, Epoch: 1, Incarnation: token.IncarnationOf(firstRun), Exact: true, Position: wal.Position{Timeline: 1, LSN: 600}}
 		older, newer := accountOf(first), accountOf(second, c.then)
+		older.Handed = c.handed
 		witness := new(Knowledge)
 		witness.layout.Store(emptied(viewOf(second, c.then)))
 		witness.RecallRemains([]protocol.Remains{older})

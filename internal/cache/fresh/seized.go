@@ -25,10 +25,27 @@ type seizures struct {
 	below []keyspace.Epoch
 }
 
-func (l *Layout) noteSeizures() {
+// rivalled reports whether another shard still had an earlier claim to a bucket once the node knew of this one. That is no move:
+//
+//  1. The bucket moves from shard 0 to shard 1. Shard 0 is restored to before that, and takes a write to it.
+//  2. Shard 0 releases it again, at the same epoch. Shard 1's claim seems to follow from that release.
+func (l *Layout) rivalled(id keyspace.Shard, claim origin.Claim) bool {
+	for other, facts := range l.Facts {
+		if facts.Ownership == nil {
+			continue
+		}
+		if earlier, _ := facts.Ownership.Claim(claim.Bucket); earlier.Owned && earlier.Epoch < claim.Epoch && l.Shards[other].Load().Horizon > l.View(id).FactsAt {
+			return true
+		}
+	}
+	return false
+}
+
+// noteSeizures also lists the buckets that are served under a claim from before their last release.
+func (l *Layout) noteSeizures(routes []Route) {
 	l.seizures = seizures{below: make([]keyspace.Epoch, len(l.Facts))}
 	for b, owner := range l.Owners.Buckets {
-		if owner.Seized.Epoch != 0 {
+		if l.seizure(keyspace.Bucket(b)).Epoch != 0 || b < len(routes) && routes[b].Owned && routes[b].Epoch <= owner.Released.Epoch {
 			l.seizures.buckets = append(l.seizures.buckets, keyspace.Bucket(b))
 		}
 	}
@@ -39,10 +56,10 @@ func (l *Layout) noteSeizures() {
 	}
 }
 
-// seizure returns the last seizure of a bucket, or zero.
+// seizure returns a bucket's last claim that may have left writes behind, or zero.
 func (l *Layout) seizure(bucket keyspace.Bucket) origin.Tenure {
 	if int(bucket) < len(l.Owners.Buckets) {
-		return l.Owners.Buckets[bucket].Seized
+		return l.Owners.Buckets[bucket].Unearned()
 	}
 	return origin.Tenure{}
 }
@@ -100,8 +117,11 @@ func (l *Layout) leftOnRemoved(part *token.Part, key []byte) bool {
 		return false
 	}
 	follows := func(bucket keyspace.Bucket) bool {
-		seized := l.seizure(bucket).Epoch
-		return seized != 0 && (account == nil || !account.Emptied || part.Epoch < seized || l.untaken(part, bucket))
+		if !slices.Contains(l.seizures.buckets, bucket) {
+			return false
+		}
+		seized := l.Owners.Buckets[bucket].Seized.Epoch
+		return seized != 0 && (account == nil || !account.Emptied || part.Epoch < seized) || l.untaken(part, bucket)
 	}
 	if bucket, known := l.bucketFor(part, key); known {
 		return follows(bucket)

@@ -28,6 +28,8 @@ type View struct {
 	Lineage  Lineage
 	// NewRunAt is when the node last found the shard in a run that it had not followed from the one before: see Withholds.
 	NewRunAt clock.Instant
+	// LapsedAt is when the node last had to allow that the primary had been rolled back, under the same name.
+	LapsedAt clock.Instant
 	// FactsAt is when the node last learned that the shard's catalog or buckets had changed.
 	FactsAt clock.Instant
 	// Catalog is that under which the entries that count were stored, or found unchanged.

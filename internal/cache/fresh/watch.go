@@ -25,6 +25,8 @@ type contact struct {
 	newRunAt clock.Instant
 	// silent says that the shard was last heard more than the staleness bound before another.
 	silent bool
+	// rivalled says that one of its claims is.
+	rivalled bool
 }
 
 // Withholds reports whether a shard's rows may not be served, since nothing has vouched for its run. Its entries are kept.
@@ -63,6 +65,10 @@ func (l *Layout) presentContacts() []contact {
 				c.confirmed = facts.Ownership.Confirmed.Epoch
 			}
 		}
+		c.rivalled = facts.Ownership != nil && slices.ContainsFunc(l.Contested, func(bucket keyspace.Bucket) bool {
+			claim, _ := facts.Ownership.Claim(bucket)
+			return claim.Owned && l.rivalled(keyspace.Shard(id), claim)
+		})
 		followed := id < len(l.contacts) && l.contacts[id].watched && l.contacts[id].newRunAt == v.NewRunAt
 		recorded := id < len(l.Owners.Watches) && c.run != origin.Run{} && c.run == l.Owners.Watches[id].Run
 		c.watched = followed || recorded || c.confirmed > 0 || complete && oldest >= v.NewRunAt

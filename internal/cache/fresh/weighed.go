@@ -19,7 +19,7 @@ type weighing struct{ posted, needless string }
 var weighed = map[reflect.Type]weighing{
 	reflect.TypeFor[View](): {
 		"Shard Badge History Lineage NewRunAt FactsAt Cutoff Tables Ceilings Filters Applied Horizon Settled Solo ByPrimary Bypass",
-		"Birthplace Booted BootedAt Catalog Certain Quorum Scouted"},
+		"Birthplace Booted BootedAt LapsedAt Catalog Certain Quorum Scouted"},
 	reflect.TypeFor[Layout](): {
 		"Slots Shards Facts Routes references contacts seizures BypassTables confinement",
 		"Generation Tables otherKeys overlapping Contested Owners Doubted badges aliens removed recorded RecordedSince awaited"},
@@ -33,7 +33,7 @@ var weighed = map[reflect.Type]weighing{
 	reflect.TypeFor[Slots]():        {"Set Generation Since", ""},
 	reflect.TypeFor[Route]():        {"Claim Since", "From"},
 	reflect.TypeFor[Claim]():        {"Shard Owned", "Epoch"},
-	reflect.TypeFor[contact]():      {"watched newRunAt", "run confirmed silent"},
+	reflect.TypeFor[contact]():      {"watched newRunAt", "run confirmed silent rivalled"},
 	reflect.TypeFor[seizures]():     {"below", "buckets"},
 	reflect.TypeFor[confinement]():  {"doubts", "tables said toldAt breaches"},
 	reflect.TypeFor[Read]():         {"Key Token Mode Arrived", ""},

@@ -33,6 +33,8 @@ type Monitor struct {
 	// picked is the last key that was taken from the piece at cursor.
 	picked  string
 	suspect *suspect
+	// askedAt is when the last fill was asked for.
+	askedAt clock.Instant
 	// owed is what earlier samples cost beyond that allowance.
 	owed int
 
@@ -93,6 +95,7 @@ func (m *Monitor) Sample(now clock.Instant) (wrong string) {
 	m.key = next.Key
 	m.mu.Unlock()
 	if next.Key != "" {
+		m.askedAt = now
 		m.Want(now, &next, besides)
 	}
 	return wrong
@@ -172,9 +175,13 @@ func (m *Monitor) Samples() (compared, mismatched uint64) {
 // compare reports whether the stored entry was current throughout the fill's bounds, and if so
 // whether the two agree.
 func (m *Monitor) compare(fill *protocol.Entry, filledAt clock.Instant) (entry protocol.Entry, compared, same bool) {
+	v := m.Knowledge.Layout().View(fill.Shard)
+	if v == nil || max(v.LapsedAt, v.BootedAt) > m.askedAt {
+		return entry, false, false // The fill may be of a log that is gone, whose positions look like the entry's.
+	}
 	// As for a token, a later proof will do instead of a position.
 	reach := fill.Upper
-	if v := m.Knowledge.Layout().View(fill.Shard); v != nil && v.Horizon < filledAt {
+	if v.Horizon < filledAt {
 		reach = v.Reach(reach)
 	}
 	key := []byte(fill.Key)

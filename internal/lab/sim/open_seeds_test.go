@@ -17,7 +17,6 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 		seed     uint64
 		breaks   check.Promise
 	}{
-		{"untraced-seeds", unseenRollback, 18127928, check.Answers},
 		{"false-lost", Promotions, 17754092, check.ReadYourWrites},
 	} {
 		t.Run(fmt.Sprint(bug.id, " ", bug.seed), func(t *testing.T) {

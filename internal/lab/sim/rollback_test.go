@@ -114,6 +114,29 @@ func TestARollbackThatIsOverWithinASecondLeavesNoStaleRow(t *testing.T) {
 	}}, 30)
 }
 
+func TestASpotCheckFromBeforeARollbackAccusesNoEntry(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, Scenario{"the entry is right, and the check's fill is of the lost log", func(l *virtual.Loop) Setup {
+		setup := busy(pgmodel.Undeclared)(l)
+		setup.Clients, setup.Nodes, setup.NoScouts = 0, 1, true
+		return setup
+	}, func(w *World) {
+		shard := w.store.Shards[0]
+		w.readAround(nil, cache.Bounded, 20*ms, 2*second, ignore)
+		w.pass(w.Between(2*second, 3*second))
+		streamed, _ := w.streamedReplica()
+		w.separateMember(streamed, 801*ms)
+		rollBack := shard.SnapshotMachines(streamed)
+		shard.Primary.Write(w.store.Keys, func(pgmodel.Receipt) { w.counts.Writes++ })
+		w.pass(800 * ms)
+		rollBack()
+		for range 100 {
+			shard.Primary.WriteElsewhere()
+		}
+		w.pass(3 * second)
+	}}, 100)
+}
+
 func TestAScoutAheadDoesNotHideARollback(t *testing.T) {
 	t.Parallel()
 	keepsPromises(t, Scenario{"only the replica with no stream gets the new log", idleQuorum, func(w *World) {

@@ -49,6 +49,8 @@ type Owner struct {
 	Released Tenure
 	// Seized is the latest claim that was made without one.
 	Seized Tenure `json:",omitzero"`
+	// Rivalled is the latest beside which another shard was seen to own the bucket, and so to take writes that no move has carried.
+	Rivalled Tenure `json:",omitzero"`
 }
 
 // Tenure says that a shard took or released a bucket at an epoch, or is zero.
@@ -67,8 +69,12 @@ func (t Tenure) later(other Tenure) Tenure {
 
 // Join returns all that either has seen.
 func (o Owner) Join(other Owner) Owner {
-	return Owner{o.Served.later(other.Served), o.Latest.later(other.Latest), o.Released.later(other.Released), o.Seized.later(other.Seized)}
+	return Owner{o.Served.later(other.Served), o.Latest.later(other.Latest), o.Released.later(other.Released), o.Seized.later(other.Seized),
+		o.Rivalled.later(other.Rivalled)}
 }
+
+// Unearned returns the latest claim that did not take over all writes to the bucket.
+func (o Owner) Unearned() Tenure { return o.Seized.later(o.Rivalled) }
 
 // Highest returns the highest epoch that has been seen.
 func (o Owner) Highest() keyspace.Epoch { return max(o.Served.Epoch, o.Latest.Epoch, o.Released.Epoch) }
@@ -77,6 +83,9 @@ func (o Owner) Highest() keyspace.Epoch { return max(o.Served.Epoch, o.Latest.Ep
 // may take it at any time. Heard says that the shard which released it can speak for itself: a failover may have
 // undone that release, and it may have been repeated at a lower epoch.
 func (o Owner) Outdates(claim Tenure, heard bool) bool {
+	if claim.Shard == o.Served.Shard && claim.Epoch < o.Served.Epoch && claim.Epoch <= o.Released.Epoch {
+		return true // It has left the shard and come back.
+	}
 	return claim.Epoch <= o.Released.Epoch && (claim.Shard == o.Released.Shard || !heard && claim != o.Served)
 }
 

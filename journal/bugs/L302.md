@@ -1,0 +1,19 @@
+# L302: A restored shard's writes to a moved bucket vanished with no LOST
+
+## Found by
+An independent tester (a model), on real processes.
+
+## How it showed
+A shard was restored to before a move, and took a write to the bucket that had left. The operator released it again. The writer then got the new owner's older row.
+
+## Cause
+The second release had the first one's epoch, so the owner's take seemed to follow from it.
+
+## Fix
+If a shard still owns a bucket after a node has heard of another's later claim, the record of owners notes that. The other shards' earlier tokens are then lost for that bucket, as after a seizure.
+
+## Cost
+Writes that the move did carry are reported too. The write is still acknowledged, and is not reported if no node saw both claims.
+
+## Test
+`TestAWriteToAMovedBucketOnARestoredShardIsReported` fails without the fix.
