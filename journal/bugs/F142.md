@@ -18,4 +18,4 @@ To refuse such look-ups would have broken files that follow the manual. A digest
 Such a look-up has a miss after each write. Adding the columns to `columns` brings the edits back.
 
 ## Test
-`TestNoEntryHasAColumnThatIsNotCached`. Two tests of edits now cache those columns.
+`TestNoEntryHasAColumnThatIsNotCached`. The stream's test of edits now caches those columns, and the random one has lists with and without them, under both formats.

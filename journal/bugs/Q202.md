@@ -16,7 +16,8 @@ A refused table is usually not streamed. This one is, since an older keeper acce
 To rank labels by their place in the enum was not built: old and new keepers would give one list two kinds of rank.
 
 ## Cost
-Such lists are refused until the column or the order is changed.
+Such lists are refused until the column or the order is changed. That includes the C library's `C.UTF-8`, whose order PostgreSQL leaves to that library.
+It can also follow a new enum label that is out of byte order, since the two orders then do differ.
 
 ## Test
 `TestAListIsRefusedIfANodeCouldBreakItsTiesInAnotherWay`.
