@@ -71,6 +71,7 @@ func TestNoSetUpTakesATablesTriggersAwayInTheMiddleOfAMove(t *testing.T) {
 	spec.Tables = append(spec.Tables, config.Table{Name: "fares"})
 	unconfined.Tables = append(unconfined.Tables, config.Table{Name: "fares", Interlock: config.InterlockOff})
 	pgtest.Exec(t, primary, "CREATE TABLE fares (id bigint PRIMARY KEY); INSERT INTO fares VALUES (0), (2);"+setup.SQL(spec, 0, pgshard.TierRole))
+	pgtest.Exec(t, primary, "BEGIN ISOLATION LEVEL REPEATABLE READ; ALTER TABLE fares ALTER id TYPE int; COMMIT") // which leaves its rows unchecked
 	for _, step := range []string{"close", "release"} {
 		pgtest.Exec(t, primary, "SELECT freshet."+step+"('{0}')")
 		for _, other := range []config.Spec{specOf(2), unconfined} {

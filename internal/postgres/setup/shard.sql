@@ -30,7 +30,10 @@ BEGIN
     EXECUTE format('ALTER TABLE %s DISABLE ROW LEVEL SECURITY', hidden);
   END LOOP;
 
-  PERFORM set_config('freshet.was_confined', coalesce(json_agg(k)::text, '[]'), true) FROM freshet.keys k, freshet.shard s WHERE k.prefix || ':confined' = ANY (s.prefixes);
+  SET LOCAL freshet.was_confined = '[]';
+  IF NOT current_setting('freshet.was_dormant')::boolean AND to_regproc('freshet.confines') IS NOT NULL THEN
+    PERFORM set_config('freshet.was_confined', coalesce(json_agg(k)::text, '[]'), true) FROM freshet.keys k WHERE k.prefix = ANY (freshet.confines());
+  END IF;
   DELETE FROM freshet.tables WHERE true;
   INSERT INTO freshet.tables SELECT * FROM jsonb_populate_recordset(NULL::freshet.tables, setup->'tables');
   marks := ARRAY(SELECT unnest(freshet.route_marks(k) || freshet.label_marks(k)) FROM freshet.keys k ORDER BY 1);
