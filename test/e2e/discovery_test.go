@@ -321,17 +321,35 @@ func TestAListedShardTurnsToPatroniAndTakesItsNamesAndAddresses(t *testing.T) {
 	c.kept("trips:100")
 }
 
+func TestACopyThatWasNeverAMemberIsNotListedWhileTheMembersAreSilent(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, async)
+	s, p := c.shards[0], c.scriptPatroni(1)
+	p.tellAll(s.listed[:2]...)
+	c.launch()
+	c.awaitFresh()
+	s.Members[0].Kill()
+	s.Members[1].Kill()
+	pgtest.Exec(t, s.Members[2], "SELECT pg_promote()")
+	p.tellAll(s.listed[2])
+	c.awaitHeldUp("lists none of the shard's servers")
+	c.awaitListed(s.listed[0].name, s.listed[1].name)
+}
+
 func TestALeaderIsListedOnceAllKnownServersAreSilent(t *testing.T) {
 	variants(t, map[string]int{"under its own name": 2, "under the primary's": 0}, func(t *testing.T, namesake int) {
 		c := prepare(t, async)
 		s, p := c.shards[0], c.scriptPatroni(1)
-		p.tellAll(s.listed[:2]...)
+		p.tellAll(s.listed...)
 		c.launch()
 		c.awaitFresh()
 		c.awaitSealed()
-		check(t, s.CatchUp(t.Context()))
+		s.Members[2].Kill()
+		p.tellAll(s.listed[:2]...)
+		c.awaitListed(s.listed[0].name, s.listed[1].name)
 		s.Members[0].Kill()
 		s.Members[1].Kill()
+		check(t, s.Members[2].Start(t.Context()))
 		pgtest.Exec(t, s.Members[2], "SELECT pg_promote()")
 		leader := listing{name: s.listed[namesake].name, url: s.listed[2].url}
 		p.tellAll(leader)

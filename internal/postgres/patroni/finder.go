@@ -18,13 +18,15 @@ type Finder struct {
 	turn int
 	// omissions counts, by server, the answers in a row that have lacked a member.
 	omissions map[string]int
+	// dropped has the last servers that Patroni has stopped listing.
+	dropped config.Shard
 }
 
 // Next asks Patroni, and returns the shard's members after one change. If there is none to make it returns
 // nil, with an error if one is held up. It connects to no server while Patroni agrees with the list.
 func (f *Finder) Next(ctx context.Context, node *config.Node, shard config.Shard, record protocol.Record) ([]config.Member, error) {
 	l, strange := f.ask(ctx, node, shard)
-	if strange != nil && (l.members == nil || record.History.System == 0) {
+	if strange != nil && (!f.dropped.SharesServer(l.members) || record.History.System == 0) {
 		return nil, strange
 	}
 	c := comparison{shard: shard, record: record, leader: l.leader}
@@ -35,6 +37,8 @@ func (f *Finder) Next(ctx context.Context, node *config.Node, shard config.Shard
 		}
 		if omissions[m.Server()] >= max(leastOmissions, len(shard.Patroni.APIs)) {
 			c.omitted = append(c.omitted, i)
+			dropped := append(slices.DeleteFunc(f.dropped.Members, m.SameServer), m)
+			f.dropped.Members = dropped[max(0, len(dropped)-config.MaxMembers):]
 		}
 	}
 	f.omissions = omissions
@@ -49,7 +53,7 @@ func (f *Finder) Next(ctx context.Context, node *config.Node, shard config.Shard
 	}
 	servers := examineAll(ctx, node, slices.Concat(shard.Members, c.newcomers))
 	c.known, c.arriving = servers[:len(shard.Members)], servers[len(shard.Members):]
-	// Once every listed server is silent, strangers may be all that is left of the shard. To list one does not name it as the primary.
+	// Once every listed server is silent, a former member may be all that is left of the shard. To list it does not name it as the primary.
 	if strange != nil && slices.ContainsFunc(c.known, func(s server) bool { return s.err == nil }) {
 		return nil, strange
 	}

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
@@ -143,6 +144,21 @@ func TestWhichChangesAreMade(t *testing.T) {
 			t.Errorf("want %s, got %s", want, got)
 		}
 	}
+}
+
+func TestAMarkOutlivesItsMembersRestartAfterANewSetUp(t *testing.T) {
+	members := []config.Member{{Name: "a", URL: "postgres://a"}, {Name: "b", URL: "postgres://b"}, {Name: "c", URL: "postgres://c", Out: true}}
+	next, _ := comparison{
+		shard:  config.Shard{Patroni: &config.Patroni{}, Members: members},
+		record: protocol.Record{Server: "a:5432", History: wal.History{Timeline: 2}, Seal: 1, Unsealed: []string{"c:5432"}},
+		known:  []server{{timeline: 2, primary: true, tight: true}, {timeline: 2}, {err: errors.New("down")}},
+		leader: "a", omitted: []int{2},
+	}.step()
+	var broken error
+	if len(next) == 2 {
+		broken = errors.New("the marked member is removed, and its mark with it")
+	}
+	knownbug.Expect(t, "W305", broken)
 }
 
 func TestAListIsConfirmedOnlyByEveryPatroni(t *testing.T) {
