@@ -110,12 +110,16 @@ func (l *Layout) findBreaches() {
 
 // wasAsked reports whether a shard's known tables include one, routed as it is by the first shard that is heard and confines it.
 func (l *Layout) wasAsked(known []string, table string) bool {
+	wanted := table + ":"
 	for id := range l.Facts {
-		if t := l.Facts[id].Table(table + ":"); t != nil && t.Confined && t.Problem == "" && l.speaksForItself(id) {
-			return slices.Contains(known, t.Routed())
+		if t := l.Facts[id].Table(wanted); t != nil && t.Confined && t.Problem == "" && l.speaksForItself(id) {
+			wanted = t.Routed()
+			break
 		}
 	}
-	return slices.ContainsFunc(known, func(routed string) bool { return strings.HasPrefix(routed, table+":") })
+	return slices.ContainsFunc(known, func(routed string) bool {
+		return strings.HasPrefix(routed, wanted) || strings.HasPrefix(wanted, routed)
+	})
 }
 
 // breachesOf is given the unconfined tables of each shard.

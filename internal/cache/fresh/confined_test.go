@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	confined, unconfined = origin.Table{Confined: true}, origin.Table{}
+	confined, unconfined = origin.Table{Confined: true, Source: "t"}, origin.Table{}
 	noon                 = clock.Instant(time.Hour)
 )
 
@@ -126,6 +126,7 @@ func TestAShardThatIsDownHasNotCheckedATableUnderItsNewRouting(t *testing.T) {
 	witness.hearTable(noon, 1, confined)
 	for name, change := range map[string]func(*origin.Table){
 		"bounds": func(t *origin.Table) { t.Routing.Bounds = []string{"200"} },
+		"source": func(t *origin.Table) { t.Source = "other" },
 		"column": func(t *origin.Table) { t.RouteColumn = 1 },
 	} {
 		restarted, rerouted := nodeOfTable(config.Table{}), confined

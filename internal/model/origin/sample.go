@@ -190,6 +190,8 @@ type Table struct {
 	Relations []Relation
 	// Types are the oids of the user-defined types that its key and cached columns are made of.
 	Types []uint32
+	// Source is the configured relation's name. A keeper of an earlier release leaves it empty.
+	Source string
 }
 
 // Followed reports whether the table's changes must be read. One with a Problem keeps its Plan if

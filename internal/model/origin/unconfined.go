@@ -28,10 +28,14 @@ func (u Unconfined) Join(other Unconfined) Unconfined {
 	return u
 }
 
-// Routed returns the table's name, a colon, and a digest of how it is routed. A split moves no row, so the number of buckets is left out.
+// Routed returns the table's name, a digest of how it is routed, and one of any Source, with colons between. A split moves no row, so the number of buckets is left out.
 func (t *Table) Routed() string {
 	r := t.Routing
-	return fmt.Sprintf("%s:%x", t.Name, crc32.ChecksumIEEE(fmt.Appendf(nil, "%q %q %q %d", r.By, r.Function, r.Bounds, t.RouteColumn)))
+	routed := fmt.Sprintf("%s:%08x:", t.Name, crc32.ChecksumIEEE(fmt.Appendf(nil, "%q %q %q %d", r.By, r.Function, r.Bounds, t.RouteColumn)))
+	if t.Source != "" {
+		routed += fmt.Sprintf("%08x", crc32.ChecksumIEEE([]byte(t.Source)))
+	}
+	return routed
 }
 
 // Unconfined returns what the catalog shows, with no Number. A table that does not exist holds no row, and counts as confined.

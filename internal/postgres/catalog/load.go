@@ -11,6 +11,7 @@ import (
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres/setup"
 )
 
 // Load describes spec's tables as one snapshot shows them.
@@ -28,7 +29,7 @@ func (f *facts) describe(spec config.Spec) *origin.Catalog {
 	catalog.OldSetUp = f.shard.Format != 0 && f.shard.Format < RightsFormat
 	spec = f.beforeSplit(spec)
 	for i, configured := range spec.Tables {
-		described := origin.Table{Table: keysOf(spec, configured)}
+		described := origin.Table{Table: keysOf(spec, configured), Source: setup.RelationOf(configured).String()}
 		tree := f.tree(i)
 		described.Others, described.Confined = f.others(i, tree), f.interlocks[i].Confined && f.routesAs(spec, configured)
 		if t, err := f.table(spec, i, tree); err != nil {
