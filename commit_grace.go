@@ -3,6 +3,7 @@ package freshet
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"time"
 
@@ -35,7 +36,7 @@ func acquire(ctx context.Context, db DB) (_ DB, release func(), _ error) {
 	if !bounded || !isPool(db) {
 		return db, func() {}, nil
 	}
-	ctx, cancel := context.WithDeadline(ctx, deadline.Add(-min(leastTurn, max(0, time.Until(deadline)/4))))
+	ctx, cancel := context.WithDeadline(ctx, deadline.Add(-turnBefore(deadline)))
 	defer cancel()
 	results := reflect.ValueOf(db).MethodByName("Acquire").Call([]reflect.Value{reflect.ValueOf(ctx)})
 	err, failed := results[1].Interface().(error)
@@ -44,6 +45,27 @@ func acquire(ctx context.Context, db DB) (_ DB, release func(), _ error) {
 	}
 	conn, _ := results[0].Interface().(pooled)
 	return conn, conn.Release, nil
+}
+
+// beginInTime does for a wrapper around a pool what acquire does for a pool. There the wait and BEGIN have one context,
+// so each write gives up at a random time. Few then get a connection just before theirs.
+func beginInTime(ctx context.Context, giveUp func(), db DB, options pgx.TxOptions) (pgx.Tx, error) {
+	deadline, bounded := ctx.Deadline()
+	_, single := db.(*pgx.Conn)
+	if _, held := db.(pooled); !bounded || single || held {
+		return db.BeginTx(ctx, options)
+	}
+	turn := turnBefore(deadline)
+	timer := time.AfterFunc(time.Until(deadline)-turn-rand.N(turn+1), giveUp)
+	tx, err := db.BeginTx(ctx, options)
+	if !timer.Stop() && err != nil {
+		err = fmt.Errorf("get a connection from the pool: %w", context.DeadlineExceeded)
+	}
+	return tx, err
+}
+
+func turnBefore(deadline time.Time) time.Duration {
+	return min(leastTurn, max(0, time.Until(deadline)/4))
 }
 
 // isPool goes by name, so that an application without package pgxpool need not build it. A wrapper may have a BeginTx of its own, and is none.

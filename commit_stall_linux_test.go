@@ -80,6 +80,9 @@ func BenchmarkWritesAfterAStall(b *testing.B) {
 			return update(ctx, tx, "numbers", row)
 		})
 	})
+	run("Write/wrapped", func(ctx context.Context, pool pools, row int) error {
+		return new(freshet.Session).Write(ctx, struct{ freshet.DB }{pool.pgx}, func(tx *freshet.Tx) error { return update(ctx, tx, "numbers", row) })
+	})
 	// The manual advises the shorter wait for a connection.
 	for _, wait := range []time.Duration{time.Second, 750 * time.Millisecond} {
 		run("Commit/wait="+wait.String(), func(ctx context.Context, pool pools, row int) error {

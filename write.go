@@ -48,7 +48,7 @@ func (tx *Tx) Rollback(ctx context.Context) error {
 // later reads reflect it. The commit and its token take one round trip.
 //
 // With a pool and a deadline, it stops waiting for a connection when a quarter of its time is left, or
-// half a second if that is less. A commit that has been sent may outlast ctx by a tenth of a second.
+// half a second if that is less, and with a wrapper around one up to twice that. A commit that has been sent may outlast ctx by a tenth of a second.
 //
 // An error matches one of ErrNotCommitted, ErrCommitUnknown, ErrUnacknowledged and ErrNoToken. That
 // of change is wrapped in the first. Write never repeats a transaction.
@@ -76,7 +76,10 @@ func transact(ctx context.Context, db DB, options pgx.TxOptions, change func(*Tx
 		return "", notCommitted(err)
 	}
 	defer release()
-	begun, err := db.BeginTx(ctx, options)
+	// A wrapper may keep the context for as long as the transaction.
+	beginning, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	begun, err := beginInTime(beginning, giveUp, db, options)
 	if err != nil {
 		return "", notCommitted(err)
 	}
