@@ -215,6 +215,7 @@ func TestHundredsOfOverlappingReadsLeaveFewCookiesAndTheWrite(t *testing.T) {
 	// The read that saw the most is the first to be answered.
 	for moment := 500; moment > 0; moment-- {
 		respond(fmt.Sprintf("f1.0.100001.3787152994.9da7%012x", moment))
+		respond(fmt.Sprintf("f1.0.100000.3787152994.9da7%012x", moment)) // an open part that the read has lowered
 	}
 	var values []string
 	for _, cookie := range jar.Cookies(request.URL) {

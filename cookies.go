@@ -53,7 +53,7 @@ func cookieFor(part token.Part) (name string, life time.Duration) {
 		part.Epoch, part.Position.LSN, life = 0, 0, token.ReportLife
 	}
 	number := xxhash.Sum64(token.Append(nil, []token.Part{part})) >> 24
-	if part.Seen() {
+	if !part.Exact && !part.IsNote() {
 		number %= readCookies
 	}
 	return cookiePrefix + strconv.FormatUint(number, 32), life

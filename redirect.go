@@ -14,6 +14,8 @@ type hop struct {
 	service []string
 	// away says that this one is for another host.
 	away bool
+	// session carries tokens along a chain whose first request had no session.
+	session *Session
 }
 
 type hopKey struct{}

@@ -35,7 +35,11 @@ func TestATokenFollowsARedirectOnlyWithinItsService(t *testing.T) {
 	// Neither opens a socket. The first does not say which request it answers.
 	mute := roundTrip(func(r *http.Request) (*http.Response, error) {
 		response := httptest.NewRecorder()
-		service.ServeHTTP(response, r)
+		if r.URL.Path == "/outside" {
+			http.Redirect(response, r, "/trip", http.StatusSeeOther)
+		} else {
+			service.ServeHTTP(response, r)
+		}
 		return response.Result(), nil
 	})
 	direct := roundTrip(func(r *http.Request) (*http.Response, error) {
@@ -48,7 +52,7 @@ func TestATokenFollowsARedirectOnlyWithinItsService(t *testing.T) {
 	}
 	const both = onShard0 + "," + onShard1
 	for to, want := range map[string]string{
-		"/trip": both, "/next?to=/trip": both, "http://trips.invalid/trip": both, "https://TRIPS.invalid:443/trip": both,
+		"/trip": both, "/outside": both, "/next?to=/trip": both, "http://trips.invalid/trip": both, "https://TRIPS.invalid:443/trip": both,
 		"http://other.invalid/?to=http://trips.invalid/trip": both,
 
 		"http://other.invalid/": "", "//other.invalid/": "", "http://trips.invalid:81/": "", "http://other.invalid/?to=/trip": "",

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/model/token"
 )
 
 func TestNestedMiddlewaresOfTwoStoresHaveOneSession(t *testing.T) {
@@ -31,5 +32,18 @@ func TestTheExampleKeepsBothStoresOfOneServerInALongToken(t *testing.T) {
 	got := browse(t, routes, `await Promise.all(Array.from({ length: 32 }, (_, i) => call("/" + i))); console.log(await call("/echo"))`)
 	if len(got) > 200 || !strings.Contains(got, ".900000000000001e") || !strings.Contains(got, ".900100000000001f") {
 		t.Errorf("got %.200q", got)
+	}
+}
+
+func TestTheNotesOfOverlappingResponsesMergeInTheExample(t *testing.T) {
+	routes := http.NewServeMux()
+	routes.HandleFunc("/echo", echo)
+	routes.HandleFunc("/read", func(w http.ResponseWriter, _ *http.Request) {
+		var session token.Session
+		session.NoteNow(0x9000, token.FromCache)
+		w.Header().Set(freshet.TokenHeader, session.Text())
+	})
+	if got := browse(t, routes, `await Promise.all(Array.from({ length: 64 }, () => call("/read"))); console.log(await call("/echo"))`); len(got) > 200 {
+		t.Errorf("the next request's token has %d bytes", len(got))
 	}
 }

@@ -24,14 +24,14 @@ type Transport struct {
 // RoundTrip implements http.RoundTripper.
 func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	hop := hopOf(request)
-	response, err := t.carry(request, hop.away)
+	response, err := t.carry(request, &hop)
 	if err == nil {
 		hop.note(request, response)
 	}
 	return response, err
 }
 
-func (t *Transport) carry(request *http.Request, away bool) (*http.Response, error) {
+func (t *Transport) carry(request *http.Request, hop *hop) (*http.Response, error) {
 	base, session := t.Base, cmp.Or(SessionFrom(request.Context()), t.Session)
 	if base == nil {
 		base = http.DefaultTransport
@@ -39,14 +39,15 @@ func (t *Transport) carry(request *http.Request, away bool) (*http.Response, err
 	if redirect := request.Response; session == nil && redirect == nil {
 		return base.RoundTrip(request)
 	} else if session == nil {
-		session = new(Session)
+		session = cmp.Or(hop.session, new(Session))
+		hop.session = session
 		_ = session.Add(headerToken(redirect.Header)) // A malformed token covers no write.
 	}
 	request = request.Clone(request.Context())
 	if request.Header == nil {
 		request.Header = http.Header{}
 	}
-	if away {
+	if hop.away {
 		// Package http copies the first request's headers to each redirect, however they are spelled.
 		maps.DeleteFunc(request.Header, func(name string, _ []string) bool { return strings.EqualFold(name, TokenHeader) })
 		response, err := base.RoundTrip(request)

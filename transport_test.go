@@ -23,6 +23,8 @@ type rides struct {
 	polled, release chan struct{}
 	// recent begins the part that only cookies may add.
 	recent string
+	// second is the token of a second write. Cookies have one name for one position, so for them it is another.
+	second string
 }
 
 func newRides(t *testing.T) *rides {
@@ -31,7 +33,7 @@ func newRides(t *testing.T) *rides {
 		answer.Token = nil
 		return true
 	})
-	return &rides{c.connect(freshet.Options{}), make(chan struct{}), make(chan struct{}), "none"}
+	return &rides{c.connect(freshet.Options{}), make(chan struct{}), make(chan struct{}), "none", onShard1}
 }
 
 func (s *rides) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -39,6 +41,8 @@ func (s *rides) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch r.URL.Path {
 	case "/write":
 		_ = session.Add(onShard1)
+	case "/rewrite":
+		_ = session.Add(s.second)
 	case "/poll":
 		_, _ = session.Get(r.Context(), "t:1")
 	case "/slow":
@@ -55,11 +59,10 @@ func (s *rides) overlap(t *testing.T, fetch func(path string) func() string) {
 	fetch("/write")()
 	slow := fetch("/slow")
 	<-s.polled
-	fetch("/write")()
+	fetch("/rewrite")()
 	close(s.release)
 	slow()
-	// Both writes have one position here, and so one cookie. A part that asks for a new proof covers it too, and expires by itself.
-	if got, _, awaitsProof := strings.Cut(fetch("/token")(), s.recent); got != onShard1 && (got != "" || !awaitsProof) {
+	if got, _, _ := strings.Cut(fetch("/token")(), ","+s.recent); got != s.second {
 		t.Errorf("after the write the caller sent %q", got)
 	}
 	fetch("/poll")()
@@ -104,7 +107,7 @@ func TestAPollThatOverlapsAWriteDoesNotLoseItsToken(t *testing.T) {
 	}
 	t.Run("with cookies, at a gateway", func(t *testing.T) {
 		s := newRides(t)
-		s.recent = "f1.65535."
+		s.recent, s.second = "f1.65535.", "f1.1.1.1.b8"
 		jar, err := cookiejar.New(nil)
 		check(t, err)
 		gateway := s.CookieMiddleware(httputil.NewSingleHostReverseProxy(serve(t, s.Middleware(s))))

@@ -18,7 +18,7 @@ So the query then runs for both servers, and only a difference renews the note.
 At first a note ended by its time of day, which assumed that processes' clocks agree. Now a process must itself have known the note for `MaxLag`, and then says so in the token for the others.
 
 ## Cost
-More queries on primaries, some run twice, and up to four notes of 70 bytes for each store, which stay in the token. A client in another language passes notes on to nodes, which takes its hits off their quickest path.
+More queries on primaries, some run twice, and up to five notes of about 50 bytes, which stay in the token. A client in another language passes notes on to nodes, which takes its hits off their quickest path.
 
 ## Test
 `TestSessionsKeepTheirPromisesThroughARandomRamp`, `TestNoClockSendsASessionToAReplicaEarly` and `TestASessionStaysOnThePrimaryOnlyWhileThatShowsMoreThanTheReplica`.

@@ -351,10 +351,15 @@ func decodeScalar(text []byte, v reflect.Value) error {
 
 // rounds reports whether n neither equals a number nor prints as it. Only a fraction may take the nearest float64, unless that is zero.
 func rounds(digits string, n float64, bits int) bool {
-	if mantissa, _, _ := strings.Cut(strings.ToLower(digits), "e"); n == 0 {
+	mantissa, _, scaled := strings.Cut(strings.ToLower(digits), "e")
+	if n == 0 {
 		return strings.ContainsAny(mantissa, "123456789")
 	}
 	if bits == 64 && math.Abs(n) < 1<<53 || math.IsNaN(n) || math.IsInf(n, 0) {
+		return false
+	}
+	// PostgreSQL sometimes spells a large float with more digits than it needs.
+	if _, decimals, _ := strings.Cut(mantissa, "."); scaled && digits == strconv.FormatFloat(n, 'e', len(decimals), 64) {
 		return false
 	}
 	exact, readable := new(big.Rat).SetString(digits)

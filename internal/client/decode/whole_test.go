@@ -106,6 +106,13 @@ func TestNoSpellingOrTypeLetsAValueChange(t *testing.T) {
 			t.Errorf("%s gave %+v", value, target)
 		}
 	}
+	var large struct {
+		A float32
+		B float64
+	}
+	if err := asMeant([]byte(`{"a":1.8950099e+08,"b":9.999999999999999e+22}`), &large); err != nil || large.B != 1e23 {
+		t.Errorf("floats as PostgreSQL spells them gave %v, %v", large, err)
+	}
 	type row struct {
 		Third, Zero float64
 		Tenth       float32

@@ -15,8 +15,7 @@ import (
 // A note says when a session last had an answer from some source of one store. Package rollout goes by them.
 //
 // It travels as an open part of a shard and a badge that no store has, which every node and client passes on. Its incarnation
-// holds the store and the source, and its LSN the time in milliseconds, so merging keeps the latest. Its epoch is random.
-// A Session sends none to nodes.
+// holds the store and the source, and its LSN the time in milliseconds, so merging keeps the latest. A Session sends none to nodes.
 const (
 	noteShard, notePrefix = noShard - 1, prefix + "65534."
 	sourceBits            = 3
@@ -36,6 +35,9 @@ const (
 	CaughtUp
 )
 
+// salt has a random number in place of a time. It tells apart two sessions whose other notes are the same.
+const salt = reported + 1
+
 // Notes has the time of each source's last answer, or zero.
 type Notes [CaughtUp + 1]time.Time
 
@@ -52,7 +54,11 @@ func (s *Session) Notes(store keyspace.Badge) (notes Notes, mark []byte) {
 	}
 	for _, part := range s.held.notes {
 		of, at := keyspace.Badge(part.Incarnation>>sourceBits), noteTime(part)
-		if part.source() >= reported || of != store && of != 0 && store != 0 {
+		if part.source() == salt {
+			part.Key = nil
+			mark = part.appendTo(mark)
+		}
+		if part.source() > CaughtUp || of != store && of != 0 && store != 0 {
 			continue
 		}
 		if at.After(notes[part.source()]) {
@@ -70,7 +76,10 @@ func (s *Session) Notes(store keyspace.Badge) (notes Notes, mark []byte) {
 func (s *Session) Note(store keyspace.Badge, from Source, at time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.holdings().addNotes(newNote(IncarnationOf(0)|Incarnation(store)<<sourceBits|Incarnation(from), at))
+	if h := s.holdings(); !slices.ContainsFunc(h.notes, func(p Part) bool { return p.source() == salt }) {
+		h.addNotes(newNote(IncarnationOf(0)|Incarnation(salt), time.UnixMilli(rand.Int64N(int64(unread)))))
+	}
+	s.held.addNotes(newNote(IncarnationOf(0)|Incarnation(store)<<sourceBits|Incarnation(from), at))
 }
 
 // NoteNow is Note for an answer that is about to be given. It becomes the latest, even if another process's clock is ahead.
@@ -78,7 +87,7 @@ func (s *Session) NoteNow(store keyspace.Badge, from Source) {
 	at := time.Now()
 	s.mu.Lock()
 	for _, part := range s.holdings().notes {
-		if next := noteTime(part).Add(time.Millisecond); next.After(at) {
+		if next := noteTime(part).Add(time.Millisecond); part.source() <= CaughtUp && next.After(at) {
 			at = next
 		}
 	}
@@ -106,7 +115,7 @@ func (n *Noting) Note(s *Session) {
 }
 
 func newNote(name Incarnation, at time.Time) Part {
-	return Part{Shard: noteShard, Badge: keyspace.LeastBadge, Epoch: rand.N[keyspace.Epoch](1e13), Incarnation: name, Position: wal.Position{LSN: wal.LSN(at.UnixMilli())}, Key: []byte(NoKey)}
+	return Part{Shard: noteShard, Badge: keyspace.LeastBadge, Incarnation: name, Position: wal.Position{LSN: wal.LSN(at.UnixMilli())}, Key: []byte(NoKey)}
 }
 
 // IsNote reports whether a part is a note.
