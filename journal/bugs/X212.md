@@ -10,7 +10,7 @@ The servers' `synchronous_commit` was `local`, and Freshet's role had `on`. A co
 The probe took its own session's value for the one that applications get.
 
 ## Fix
-It does so only if that value comes from the server. Otherwise the database's stored setting decides, and with none the default is unknown, which is a doubt. So is a weak setting of any role that can write to a cached table.
+It does so only if that value comes from the server. Otherwise the database's stored setting decides, and with none the default is unknown, which is a doubt. So is a weak setting of any role that can log in. The first fix looked only at roles with a grant on a cached table, and a second tester (a model) wrote through a view (W306).
 
 ## Cost
 A shard with either doubt needs its primary, until the setting that `freshet status` names is reset. A session that began under a weak setting keeps it after the reset, and counts as one that turned it down.

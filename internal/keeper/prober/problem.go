@@ -127,7 +127,7 @@ func (pr *Prober) MemberProblem(now clock.Instant, member int) string {
 		return "its commits have not yet been seen to wait for synchronous_standby_names, so reads need its answer; if this lasts, run CHECKPOINT and make some writes, or set the shard up as a superuser"
 	case pr.ledger.Leadership.IsPrimary(member) && pr.ledger.Newest().At.Sub(pr.ledger.Within(pr.ledger.Durability.Secure()).At) > CurrentLag:
 		return "the replicas in its synchronous_standby_names are not seen to have all its log, so the rows that this may change are refused; " +
-			"repair them, or change the list; if its commits do return, run the output of freshet setup again"
+			"repair them, or change the list; if its commits do return, give the members the names on that list, or run the output of freshet setup again"
 	case pr.ledger.Leadership.IsPrimary(member) && pr.ledger.Durability.Downgraded() && pr.ledger.Member(member).Commits != origin.CommitsWait:
 		return pr.ledger.Member(member).Commits.Problem()
 	case pr.ledger.Leadership.IsPrimary(member) && pr.ledger.Durability.Downgraded():

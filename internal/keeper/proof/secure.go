@@ -48,6 +48,8 @@ type commitPolicy struct {
 	pending bool
 	// borrowed says that a connection with one of the names may not be that member's.
 	borrowed bool
+	// strangerConnected says that one has a name on the list that no member in service has.
+	strangerConnected bool
 	// awaited are the members that count, and needs is how many of them must hold a commit.
 	awaited []int
 	needs   int
@@ -83,6 +85,7 @@ func (d *Durability) learnPolicy(primary int) {
 	}
 	d.policy = commitPolicy{
 		names: m.SyncStandbys, commits: m.Commits, pending: m.SyncPending || d.predatesAlone(m), borrowed: d.learnClaims(m), awaited: awaited, needs: m.SyncRule.Needs(),
+		strangerConnected: slices.ContainsFunc(m.Acknowledgers(), func(s origin.Standby) bool { return d.stranger(s.Name) }),
 	}
 }
 
@@ -104,6 +107,9 @@ func (d *Durability) learnSecure() (satisfied wal.LSN) {
 	if d.namesStranger() {
 		// The members may be too few for the list, but no promotion of one takes back what they all hold.
 		satisfied = max(satisfied, d.everywhere())
+	}
+	if d.policy.strangerConnected && !d.policy.borrowed {
+		satisfied = max(satisfied, d.acknowledged)
 	}
 	d.secure = max(d.secure, satisfied)
 	return satisfied
@@ -195,6 +201,5 @@ func (d *Durability) predatesAlone(m *Member) bool {
 
 // strangersAbsent reports whether a quorum lacks only that the primary names servers out of service, of which none is connected.
 func (d *Durability) strangersAbsent() bool {
-	connected := slices.ContainsFunc(d.members[d.leadership.Primary()].Acknowledgers(), func(s origin.Standby) bool { return d.stranger(s.Name) })
-	return d.shard.Acks == config.AcksQuorum && d.policy.undoubted() && len(d.policy.names) > 0 && !connected
+	return d.shard.Acks == config.AcksQuorum && d.policy.undoubted() && len(d.policy.names) > 0 && !d.policy.strangerConnected
 }

@@ -53,6 +53,17 @@ func TestADoubtAboutTheQuorumLiftsNoLimit(t *testing.T) {
 	}
 }
 
+func TestWhatIsAcknowledgedUnderOtherNamesIsServedWhileAReplicaIsDown(t *testing.T) {
+	t.Parallel()
+	s := newStreaming(t, config.AcksQuorum, namedA, oldB)
+	s.samples[p].SyncStandbys, s.samples[p].Standbys = []string{"x", "y"}, []origin.Standby{{PID: 5, Name: "x", Flushed: 150}}
+	s.move(p, 200)
+	s.move(a, 150)
+	if s.rounds(p, a); s.Durability.Secure() != 150 || s.Durability.Certain() != 150 {
+		t.Errorf("%v is secure and %v certain", s.Durability.Secure(), s.Durability.Certain())
+	}
+}
+
 func TestAQuorumEndsAtTheFirstSightOfWhatMayAcknowledgeInAMembersPlace(t *testing.T) {
 	t.Parallel()
 	nameless := origin.Standby{PID: 7, Name: "walreceiver"}

@@ -21,11 +21,11 @@ func (r SyncRule) Needs() int { return max(1, r.Count) }
 type CommitDefault uint8
 
 const (
-	// CommitsWait is on or remote_apply, for every role that can write to a cached table.
+	// CommitsWait is on or remote_apply, for every role that can log in.
 	CommitsWait CommitDefault = iota
 	// CommitsWeak is a weaker default of the server's or the database's.
 	CommitsWeak
-	// CommitsWeakForRole is a weaker setting of a role that can write to a cached table.
+	// CommitsWeakForRole is a weaker setting of a role that can log in to the database.
 	CommitsWeakForRole
 	// CommitsHidden says that the probe's session has a setting of its own, which hides the server's.
 	CommitsHidden
@@ -36,7 +36,7 @@ func (c CommitDefault) Problem() string {
 	const effect = ", so it is treated as under acks: primary"
 	return map[CommitDefault]string{
 		CommitsWeak: "synchronous_commit is neither on nor remote_apply" + effect,
-		CommitsWeakForRole: "a role that can write to a cached table has a synchronous_commit that is neither on nor remote_apply" + effect +
+		CommitsWeakForRole: "a role that can log in to its database has a synchronous_commit that is neither on nor remote_apply" + effect +
 			"; freshet doctor names the role",
 		CommitsHidden: "Freshet's own sessions set synchronous_commit, which hides the server's default" + effect +
 			"; run ALTER ROLE ... RESET synchronous_commit for its role, and take the setting out of its URL",

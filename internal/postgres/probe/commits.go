@@ -21,12 +21,10 @@ const overrideSQL = `coalesce((SELECT value FROM ` + commitSettingsSQL + ` WHERE
 // ownSettingSQL is whether the session's own role has one.
 const ownSettingSQL = `EXISTS (SELECT FROM ` + commitSettingsSQL + ` WHERE pg_get_userbyid(setrole) = session_user)`
 
-// weakRoleSQL is whether a role logs in with a weak one, and can write to a cached table, by itself or after SET ROLE.
+// weakRoleSQL is whether another role can log in to this database with a weak one. Its grants do not tell what it can write, as through a view or a function.
 const weakRoleSQL = `EXISTS (SELECT FROM (SELECT DISTINCT ON (setrole) setrole, value FROM ` + commitSettingsSQL + ` ORDER BY setrole, setdatabase DESC) own
-    JOIN pg_roles login ON login.oid = setrole AND login.rolcanlogin
-    WHERE value <> ALL ('{` + waitingValues + `}') AND EXISTS (SELECT FROM pg_roles acting, pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
-      WHERE pubname = 'freshet' AND pg_has_role(login.oid, acting.oid, 'MEMBER')
-        AND (has_table_privilege(acting.oid, prrelid, 'DELETE, TRUNCATE') OR has_any_column_privilege(acting.oid, prrelid, 'INSERT, UPDATE'))))`
+    JOIN pg_roles login ON login.oid = setrole AND rolcanlogin AND rolname <> session_user
+    WHERE value <> ALL ('{` + waitingValues + `}') AND has_database_privilege(login.oid, current_database(), 'CONNECT'))`
 
 // commitSource is where a session has its synchronous_commit from. That is settled at the login.
 type commitSource string

@@ -94,8 +94,8 @@ func TestAProbeGoesByTheSynchronousCommitThatWritersGet(t *testing.T) {
 	}{
 		{"ALTER ROLE freshet IN DATABASE postgres SET synchronous_commit = local", origin.CommitsHidden},
 		{"ALTER ROLE ALL SET synchronous_commit = on", origin.CommitsWait},
-		{"CREATE ROLE app LOGIN NOINHERIT; ALTER ROLE app SET synchronous_commit = off", origin.CommitsWait},
-		{"CREATE ROLE writers ROLE app; GRANT UPDATE ON trips TO writers", origin.CommitsWeakForRole},
+		{"CREATE ROLE app NOLOGIN; ALTER ROLE app SET synchronous_commit = off", origin.CommitsWait},
+		{"ALTER ROLE app LOGIN", origin.CommitsWeakForRole},
 		{"ALTER ROLE app IN DATABASE postgres SET synchronous_commit = remote_apply", origin.CommitsWait},
 	} {
 		shard.Exec(step.sql)
