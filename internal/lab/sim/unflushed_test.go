@@ -46,3 +46,13 @@ func TestACrashTakesBackACatalogChangeThatHasShown(t *testing.T) {
 		})
 	}
 }
+
+// These once served a fill of a commit that a crash discarded.
+func TestSeedsOfAnUnflushedFill(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{17704912, 17877310} {
+		if result := runSeed(longMigration(pgmodel.Quorum), seed); result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}
