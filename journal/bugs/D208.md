@@ -34,4 +34,4 @@ There are new needless alarms: for a crash and a restart that no node saw with n
 [K4](K4.md) has what is left.
 
 ## Test
-`TestARestoreAndARestartThatNoNodeSawAreReported` was expected to fail, and passes. `TestARestoreBetweenTwoKnownRunsIsReported` and `TestADumpThatWasRestoredBeforeAnyNodeRanIsReported` fail without the fix. The other tests of `notes_test.go` hold that restarts give no alarm.
+`TestARestoreAndARestartThatNoNodeSawAreReported` was expected to fail, and passes. `TestARestoreBetweenTwoKnownRunsIsReported` and `TestADumpThatWasRestoredBeforeAnyNodeRanIsReported` fail without the fix. The other tests of `notes_test.go` hold that restarts give no alarm. `TestACrashAndARestartThatNoNodeSawLoseNothingWithNoWriteBetween` is expected to fail.

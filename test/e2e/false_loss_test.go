@@ -125,3 +125,19 @@ func TestANewNodeTellsAReusedTimelineFromAnUpgrade(t *testing.T) {
 		}
 	})
 }
+
+func TestACrashAndARestartThatNoNodeSawLoseNothingWithNoWriteBetween(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	s := c.shards[0]
+	token := c.tokenOf(s.Primary(), 1, 1)
+	s.Primary().Kill()
+	check(t, s.Primary().Start(t.Context()))
+	s.restart(s.Primary())
+	c.start(1)
+	_, err := c.answer(c.resume(token).Get, "trips:1")
+	if !errors.Is(err, freshet.ErrWriteLost) {
+		check(t, err)
+	}
+	knownbug.Expect(t, "D208", err)
+}
