@@ -1,6 +1,8 @@
 package cache
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,6 +24,8 @@ type lateFeed struct {
 	report protocol.Report
 	// wanted is the node's last request for a fill.
 	wanted protocol.Want
+	// scoutFrom has each of its requests for a scout's piece.
+	scoutFrom []wal.LSN
 }
 
 func newLateFeed() *lateFeed { return newLateFeedIn(memory.NewSeeded(1<<20, 1), nil) }
@@ -31,6 +35,9 @@ func newLateFeedIn(entries *memory.Memory, lose func(Loss)) *lateFeed {
 	c.Cache = New(Options{Self: "n", Memory: entries, Lose: lose, Send: func(_ placement.NodeID, m protocol.Message) {
 		if m.Want != nil {
 			c.wanted = *m.Want
+		}
+		if m.Poll != nil && m.Poll.ScoutFrom != 0 {
+			c.scoutFrom = append(c.scoutFrom, m.Poll.ScoutFrom)
 		}
 	}})
 	c.Configure(c.now, Config{Map: placement.New([]placement.Node{{ID: "n", State: placement.Active}}),
@@ -111,6 +118,58 @@ func TestAForkVoidsWhatAScoutSawBeyondIt(t *testing.T) {
 	c.fork(120)
 	c.expect(t, "after the fork", "t:1", 120, true)
 	c.expect(t, "after the fork", "t:1", 200, false)
+}
+
+func bulk(at wal.LSN, keys int) origin.Commit {
+	commit := origin.Commit{End: at}
+	for id := range keys {
+		commit.Changes = append(commit.Changes, origin.Change{Key: fmt.Sprint("t:", 2+id), Op: origin.Invalidate})
+	}
+	return commit
+}
+
+func TestANodeAsksForOnePieceOfAScoutsAtATime(t *testing.T) {
+	c := newLateFeed()
+	poll := func() clock.Instant {
+		c.now = c.now.Add(PollInterval)
+		c.Tick(c.now)
+		return c.now
+	}
+	expect := func(when string, want ...wal.LSN) {
+		t.Helper()
+		if !slices.Equal(c.scoutFrom, want) {
+			t.Errorf("%s, the node asked for pieces from %v, want %v", when, c.scoutFrom, want)
+		}
+		c.scoutFrom = nil
+	}
+	c.report.Polled = c.now
+	c.hear(nil, nil)
+	c.scoutFrom = nil
+
+	first, _, _ := poll(), poll(), poll()
+	expect("with no answer", 100)
+	c.report.Polled = first
+	c.scout(100, 200, bulk(200, 20_000))
+	expect("after a piece that was cut", 200)
+	c.report.Polled = poll()
+	expect("while the rest may be on its way")
+	c.hear(nil, nil)
+	poll()
+	expect("once that is seen to be lost", 200)
+}
+
+func TestAScoutsKeysGiveTheCollectorNoWork(t *testing.T) {
+	const keys = 50_000
+	c, commit := newLateFeed(), bulk(100, keys)
+	allocations := testing.AllocsPerRun(1, func() {
+		commit.End += 100
+		c.scout(commit.End-100, commit.End, commit)
+	})
+	if allocations > keys/100 {
+		t.Errorf("%d keys took %v allocations", keys, allocations)
+	}
+	c.expect(t, "scouted", "t:1", commit.End, true)
+	c.expect(t, "scouted", "t:2", 100, false)
 }
 
 func BenchmarkHitByScout(b *testing.B) {

@@ -35,7 +35,7 @@ type Poll struct {
 	Need wal.LSN
 	// Prove says that Need may lie just past the end of the log, so that only a horizon will come.
 	Prove bool
-	// ScoutFrom is where the node would have a Scouted begin.
+	// ScoutFrom is where the node would have a Scouted begin. It is zero while an earlier piece may be on its way.
 	ScoutFrom wal.LSN
 	// WritersEnded repeats the earliest that a report has given under Facts. A new keeper could only find a later one.
 	WritersEnded wal.Position

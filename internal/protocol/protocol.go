@@ -71,10 +71,14 @@ func (m Message) Overtakes() bool { return m.Poll != nil || m.Report != nil }
 
 // Shared is the part of Size that a keeper's log holds anyway, once for all nodes.
 func (m Message) Shared() int {
-	if m.Report == nil || m.Report.Feed == nil {
+	if m.Report == nil {
 		return 0
 	}
-	return m.Report.Feed.Bytes
+	shared := m.Report.Scouted.size()
+	if m.Report.Feed != nil {
+		shared += m.Report.Feed.Bytes
+	}
+	return shared
 }
 
 // Payload is a fill's row, which the results for all its holders share.

@@ -11,7 +11,8 @@ import (
 // its report hold for all of it.
 type Scouted struct {
 	From, To wal.LSN
-	Commits  []origin.Commit
+	// Commits lie in the connection's buffer, as a Feed's do.
+	Commits []origin.Commit `codec:"borrowed"`
 	// Horizon is an instant before which every acknowledged write lies at or below To.
 	Horizon clock.Instant
 }
@@ -26,6 +27,9 @@ type Gap struct {
 	// Landmark, if set, asks for a Verdict, and for a scout that reaches back to it.
 	Landmark origin.Landmark
 }
+
+// Full reports whether the piece, which may be nil, is of the size at which keepers cut them. More is then likely to wait.
+func (s *Scouted) Full() bool { return s.size() >= PollAfterBytes }
 
 func (s *Scouted) size() (size int) {
 	if s != nil {

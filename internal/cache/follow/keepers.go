@@ -205,6 +205,9 @@ type Link struct {
 	doubts     []origin.Doubt
 	told       telling
 	stream     streamSeen
+	// scoutAskedAt is the poll that asked for a scout's piece, until that or a later one is answered. If every
+	// poll asked, a node that is slow to take a piece would be sent the same keys again and again.
+	scoutAskedAt clock.Instant
 
 	// source is nil unless the keeper can feed on this node's history, from base to head.
 	source       *protocol.Source
@@ -249,7 +252,10 @@ func (ks *Keepers) pollKeeper(now clock.Instant, k *Link, need wal.LSN) {
 }
 
 func (ks *Keepers) newPoll(now clock.Instant, k *Link, need wal.LSN) *protocol.Poll {
-	poll := &protocol.Poll{Sent: now, Facts: ks.shard.Facts.Version(), Drops: ks.shard.drops, Applied: ks.shard.next.Applied, Need: need, Prove: ks.shard.next.ByPrimary, ScoutFrom: ks.shard.next.ScoutFrom()}
+	poll := &protocol.Poll{Sent: now, Facts: ks.shard.Facts.Version(), Drops: ks.shard.drops, Applied: ks.shard.next.Applied, Need: need, Prove: ks.shard.next.ByPrimary}
+	if need == 0 && k.scoutAskedAt == 0 {
+		poll.ScoutFrom, k.scoutAskedAt = ks.shard.next.ScoutFrom(), now
+	}
 	poll.Astray, poll.Alone = ks.shard.incarnation.Astray, ks.shard.incarnation.Alone()
 	poll.Noted = ks.shard.next.Lineage.Noted()
 	poll.Gap, poll.WritersEnded = ks.gap(k), ks.shard.writersEnded

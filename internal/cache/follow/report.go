@@ -14,9 +14,12 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 	k.pulse.measure(now, report.Polled)
 	ks.noteLapse(now, k, report)
 	*k = Link{
-		ID: k.ID, Heard: k.Heard, follow: k.follow, pulse: k.pulse, told: k.told, stream: k.stream,
+		ID: k.ID, Heard: k.Heard, follow: k.follow, pulse: k.pulse, told: k.told, stream: k.stream, scoutAskedAt: k.scoutAskedAt,
 		reportedAt: now, registered: report.Registered, guard: report.Guard, budget: report.Budget, problem: report.Problem,
 		drops: report.Drops, proofs: report.Proofs, stalling: report.Stalling, aside: report.Aside, doubts: report.Doubts,
+	}
+	if report.Polled >= k.scoutAskedAt {
+		k.scoutAskedAt = 0
 	}
 	rewinds, unanimous := ks.shard.rewinds, ks.shard.next.Lineage.Unanimous
 	onLog := ks.shard.adoptLog(now, report)
@@ -70,11 +73,20 @@ func (ks *Keepers) takeReport(now clock.Instant, k *Link, report *protocol.Repor
 		ks.takeFeed(now, k, report)
 	}
 	if piece := report.Scouted; piece == nil || ks.trusts(k) || finding == protocol.SameLog {
-		ks.shard.applyScouted(now, piece)
+		ks.takeScouted(now, k, piece)
 	}
 	k.cannotBridge = report.CannotBridge || finding == protocol.OtherLog || finding == protocol.Unproved
 	if ks.trusts(k) {
 		ks.shard.remember(report)
+	}
+}
+
+// takeScouted applies a scout's piece, which may be nil, and asks at once for the rest of one that was cut.
+func (ks *Keepers) takeScouted(now clock.Instant, k *Link, piece *protocol.Scouted) {
+	from := ks.shard.next.ScoutFrom()
+	ks.shard.applyScouted(now, piece)
+	if piece.Full() && ks.shard.next.ScoutFrom() > from {
+		ks.pollKeeper(now, k, 0)
 	}
 }
 

@@ -1,4 +1,4 @@
-// Package fresh holds the rules that say whether an entry may answer a read. They do no I/O, read no clock and take no lock.
+// Package fresh holds the rules that say whether an entry may answer a read. They do no I/O and read no clock. Only a hit by a scout's word takes a lock.
 //
 // An entry's row was true at some position between two LSNs, Lower and Upper. It answers a read only if:
 //

@@ -3,9 +3,9 @@ package fresh
 import (
 	"bytes"
 	"slices"
-	"strings"
 	"sync"
-	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/clock"
@@ -27,55 +27,76 @@ type Scouted struct {
 }
 
 // comingChanges is shared by successive views. A read with an older view may find later changes
-// in it, or that it has forgotten earlier ones. Either only costs it a hit.
+// in it, or that it has forgotten earlier ones. Either only costs it a hit, as do two names with one hash.
+//
+// A bulk load puts a million keys here, so it holds nothing that the collector must visit.
 type comingChanges struct {
-	// last maps a key, or a table's name, to the wal.LSN of its last change, unless that is at or before forgotten.
-	last      sync.Map
-	forgotten atomic.Uint64
+	// mu is held for at most namesAtOnce.
+	mu sync.RWMutex
+	// last has the last change of each key, or of a whole table, unless that is at or before forgotten.
+	last      map[nameHash]wal.LSN
+	forgotten wal.LSN
 
-	// commits belongs to the shard's lock.
-	commits []notedCommit
+	// noted belongs to the shard's lock.
+	noted []notedNames
 }
 
-type notedCommit struct {
+// nameHash stands for a key, or for a table's name.
+type nameHash uint64
+
+const (
+	namesAtOnce = 256
+	// Each piece forgets at most this many more elements of noted than it adds, however far the feed has leapt.
+	forgetAtOnce = 256
+)
+
+// notedNames are some or all of one commit's.
+type notedNames struct {
 	end   wal.LSN
-	names []string
+	names []nameHash
 }
 
 // spare reports whether no change to the key is known after a position.
 func (c *comingChanges) spare(key []byte, since wal.LSN) bool {
 	table, _, _ := bytes.Cut(key, []byte(":"))
-	return max(c.lastOf(key), c.lastOf(table), wal.LSN(c.forgotten.Load())) <= since
-}
-
-func (c *comingChanges) lastOf(name []byte) wal.LSN {
-	at, _ := c.last.Load(string(name))
-	last, _ := at.(wal.LSN)
-	return last
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return max(c.last[nameHash(xxhash.Sum64(key))], c.last[nameHash(xxhash.Sum64(table))], c.forgotten) <= since
 }
 
 func (c *comingChanges) note(commit origin.Commit) {
-	noted := notedCommit{end: commit.End}
+	all := make([]nameHash, 0, len(commit.Changes)+len(commit.Tables))
 	for i := range commit.Changes {
-		noted.names = append(noted.names, strings.Clone(commit.Changes[i].Key))
+		all = append(all, nameHash(xxhash.Sum64String(commit.Changes[i].Key)))
 	}
 	for _, change := range commit.Tables {
-		noted.names = append(noted.names, strings.Clone(change.Table))
+		all = append(all, nameHash(xxhash.Sum64String(change.Table)))
 	}
-	for _, name := range noted.names {
-		c.last.Store(name, commit.End)
+	for names := range slices.Chunk(all, namesAtOnce) {
+		c.mu.Lock()
+		for _, name := range names {
+			c.last[name] = commit.End
+		}
+		c.mu.Unlock()
+		c.noted = append(c.noted, notedNames{commit.End, names})
 	}
-	c.commits = append(c.commits, noted)
 }
 
-// forget drops the changes that the feed has brought. It says so first, and spare asks last.
-func (c *comingChanges) forget(through wal.LSN) {
-	c.forgotten.Store(uint64(through))
-	for len(c.commits) > 0 && c.commits[0].end <= through {
-		for _, name := range c.commits[0].names {
-			c.last.CompareAndDelete(name, c.commits[0].end)
+// forget drops changes that the feed has brought, up to some number of elements of noted.
+func (c *comingChanges) forget(through wal.LSN, most int) {
+	c.mu.Lock()
+	c.forgotten = through
+	c.mu.Unlock()
+	for ; most > 0 && len(c.noted) > 0 && c.noted[0].end <= through; most-- {
+		oldest := c.noted[0]
+		c.noted[0], c.noted = notedNames{}, c.noted[1:]
+		c.mu.Lock()
+		for _, name := range oldest.names {
+			if c.last[name] == oldest.end {
+				delete(c.last, name)
+			}
 		}
-		c.commits[0], c.commits = notedCommit{}, c.commits[1:]
+		c.mu.Unlock()
 	}
 }
 
@@ -105,8 +126,9 @@ func (v *View) scoutedEvidence(meta *memory.Meta, key []byte) (Evidence, bool) {
 func (v *View) Scout(piece *protocol.Scouted) {
 	from, changes := v.ScoutFrom(), v.Scouted.changes
 	if changes == nil {
-		changes = new(comingChanges)
+		changes = &comingChanges{last: map[nameHash]wal.LSN{}}
 	}
+	before := len(changes.noted)
 	filters := slices.DeleteFunc(slices.Clone(v.Scouted.filters), func(f *Filtered) bool { return f.End <= v.Applied })
 	for _, commit := range piece.Commits {
 		if commit.End > from {
@@ -117,5 +139,5 @@ func (v *View) Scout(piece *protocol.Scouted) {
 		}
 	}
 	v.Scouted = Scouted{max(from, piece.To), max(v.Scouted.horizon, piece.Horizon), changes, filters}
-	changes.forget(v.Applied)
+	changes.forget(v.Applied, len(changes.noted)-before+forgetAtOnce)
 }

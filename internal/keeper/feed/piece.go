@@ -88,7 +88,7 @@ func (w *unapplied) release(applied wal.LSN) {
 	w.pieces = slices.Delete(w.pieces, 0, done)
 }
 
-// scouted answers a node's last poll, once, if the scout is ahead of the stream.
+// scouted answers a node's last request, once, if the scout is ahead of the stream.
 func (f *Feed) scouted(n *Node) *protocol.Scouted {
 	l, asked := f.stream.ScoutLog(), n.scoutFrom
 	from := max(asked, l.Base)
@@ -99,7 +99,7 @@ func (f *Feed) scouted(n *Node) *protocol.Scouted {
 	for _, r := range l.Between(from, l.Checked) {
 		if commit := n.partOf(&r); !commit.Empty() {
 			piece.Commits = append(piece.Commits, commit)
-			if size += protocol.CommitSize(commit); size > feedWindow {
+			if size += protocol.CommitSize(commit); size >= protocol.PollAfterBytes {
 				piece.To = r.End
 				break
 			}
