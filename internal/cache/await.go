@@ -26,9 +26,10 @@ const (
 )
 
 const (
-	inDoubt  = "this node cannot yet tell whether the store has lost a write that the token names; if that write's shard is gone for good, start a new session"
-	noFacts  = "this node has not yet heard from any shard"
-	newTable = "the table has been added, but this node has not yet heard of it from a shard"
+	inDoubt   = "this node cannot yet tell whether the store has lost a write that the token names; if that write's shard is gone for good, start a new session"
+	noFacts   = "this node has not yet heard from any shard"
+	newTable  = "the table has been added, but this node has not yet heard of it from a shard"
+	redefined = "the table's settings have changed, and the shard's keepers have yet to follow"
 )
 
 // waiter is a read that memory could not answer at once.
@@ -79,6 +80,8 @@ func (c *Cache) dispatch(now clock.Instant, w *waiter) {
 			reason = l.Unrouted(key, bucket)
 		} else if s := c.shard(r.Shard); s == nil || l.Withholds(s.feed.Published.Load()) {
 			reason = l.Unrouted(key, bucket)
+		} else if l.AwaitsDefinition(r.Shard, w.Key) {
+			reason = redefined
 		} else if l.Doubts(s.feed.Published.Load(), w.terms()) {
 			if reason = inDoubt; s.feed.Published.Load().Solo {
 				c.withShard(r.Shard, func(s *shard) { s.keepers.AskForDial(now, w.Arrived) })
@@ -89,8 +92,9 @@ func (c *Cache) dispatch(now clock.Instant, w *waiter) {
 		}
 	}
 	// A Redis client's later replies queue behind this one, so its read is refused rather than left to wait for a
-	// move. A doubt about its token is worth waiting for, since the next round of probes settles it.
-	if now >= w.deadline || w.Ordered && reason != inDoubt || !c.limbo.add(w) {
+	// move. A doubt about its token is worth waiting for, since the next round of probes settles it. So are new settings.
+	brief := reason == inDoubt || reason == redefined
+	if now >= w.deadline || w.Ordered && !brief || !c.limbo.add(w) {
 		if reason == noFacts {
 			c.withShard(0, func(s *shard) {
 				if problem := s.keepers.Problem(now); problem != "" {
@@ -98,7 +102,7 @@ func (c *Cache) dispatch(now clock.Instant, w *waiter) {
 				}
 			})
 		}
-		if reason == inDoubt {
+		if brief {
 			w.refuse(read.ShardProblem, reason)
 		} else {
 			w.refuse(read.NoOwner, reason)

@@ -71,6 +71,8 @@ func (c *Cache) Explain(now clock.Instant, key string) Explanation {
 		x.Reason = fmt.Sprintf("the entry reflects every write acknowledged over %v ago", now.Add(v.Usable()).Sub(answer.FreshUntil).Round(time.Millisecond))
 	case decided:
 		x.Reason = answer.Reason
+	case l.AwaitsDefinition(v.Shard, []byte(key)):
+		x.Reason = redefined
 	case v.Bypass || l.Bypasses([]byte(key)):
 		x.Reason = "bypass is on, so every read goes to the origin"
 	case !v.Tracks([]byte(key), &meta):

@@ -50,12 +50,22 @@ func (c *Cluster) InTouch(now clock.Instant) bool {
 
 // AwaitDecisions returns once every node has taken the latest Spec, marks and drops, or must have stopped answering for lack of them.
 func (c *Cluster) AwaitDecisions(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, noticeTime)
+	defer cancel()
 	if c.agent == nil {
+		c.awaitFollowing(ctx)
 		return
 	}
 	var revision int64
 	c.state.read(func(r *records) { revision = r.revisions[decisionsKey] })
-	ctx, cancel := context.WithTimeout(ctx, noticeTime)
-	defer cancel()
 	_ = c.state.await(ctx, func(r *records) bool { return r.allFollow(revision) }) // the time limit is as good an end
+}
+
+// awaitFollowing returns once this node acts on no view before the present one.
+func (c *Cluster) awaitFollowing(ctx context.Context) {
+	for present := c.View(); ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		if following := c.following.Load(); following == nil || following.announced >= present.announced {
+			return
+		}
+	}
 }

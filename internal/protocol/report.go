@@ -74,7 +74,9 @@ type FactsState struct {
 	Version      FactsVersion
 	FactsThrough wal.LSN
 	Facts        *Facts
-	Drops        Drops
+	// Defined is that of their catalog. A node that had the same version from a keeper of def741c then asks for it again.
+	Defined bool `codec:"ignorable"`
+	Drops   Drops
 	// Doubts are in every report, since they change under one version.
 	Doubts []origin.Doubt
 	// WritersEnded, unless zero, is past the commits of all who wrote to a table before it was published as it is in Version.

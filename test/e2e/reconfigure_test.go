@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/node/admin"
 )
@@ -168,13 +167,23 @@ func TestAbandonedMoveServesTheBucketAgain(t *testing.T) {
 	c.warm("trips:1")
 }
 
-func TestAColumnIsGoneWhenItsReloadEnds(t *testing.T) {
-	t.Parallel()
-	c := deploy(t, solo)
-	c.warm("trips:1")
-	c.tables = "{name: trips, columns: [id]}"
-	c.reload()
-	row, _ := c.client.Get(t.Context(), "trips:1") // a refusal would do
-	c.follows("trips:1", `{"id":1}`)
-	knownbug.Expect(t, "G307", knownbug.ByChance(complain(string(row) != tripRow(1, 0), "a read gave %s", row)))
+func TestATablesFormerSettingsAreGoneWhenItsReloadEnds(t *testing.T) {
+	variants(t, bothSources, func(t *testing.T, l layout) {
+		const rides = "CREATE TABLE rides (id bigint PRIMARY KEY, rev bigint); INSERT INTO rides VALUES (1, 7), (2, 7)"
+		c := deployAfar(t, l.with(tripsSchema+rides, "trips, rides"), 40*time.Millisecond)
+		for _, step := range []struct{ tables, row string }{
+			{"{name: trips, columns: [id]}, rides", `{"id":%d}`},
+			{"{name: trips, relation: rides}", `{"id":%d,"rev":7}`},
+		} {
+			c.warm("trips:1")
+			c.tables = step.tables
+			c.configure(c.nodes[0])
+			c.command("reload")
+			for _, id := range []int{1, 2} {
+				for _, read := range c.readers() {
+					c.reads(read, tripKey(id), fmt.Sprintf(step.row, id))
+				}
+			}
+		}
+	})
 }

@@ -65,6 +65,7 @@ func (l *Layout) Unconfined(id keyspace.Shard) (problems []string) {
 // Expect takes the configured tables. It must come after Resize.
 func (l *Layout) Expect(tables []config.Table) {
 	l.confinement.tables = tables
+	l.expectDefinitions(tables)
 	l.findBreaches()
 }
 

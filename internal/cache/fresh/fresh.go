@@ -160,7 +160,7 @@ func (v *View) Usable() time.Duration {
 // Satisfy reports whether the evidence is enough for a read, and if so fills in the pass.
 func (l *Layout) Satisfy(v *View, e *Evidence, r *Read, pass *Pass) bool {
 	pass.FreshUntil = e.fresh.Add(v.Usable())
-	if r.Arrived >= pass.FreshUntil && !flaw.On(flaw.Horizon) || l.Withholds(v) {
+	if r.Arrived >= pass.FreshUntil && !flaw.On(flaw.Horizon) || l.Withholds(v) || l.AwaitsDefinition(v.Shard, r.Key) {
 		return false
 	}
 	if (v.Bypass || l.Bypasses(r.Key)) && !e.readFor(r) {

@@ -58,6 +58,7 @@ type Layout struct {
 
 	BypassTables []string
 	confinement  confinement
+	definitions  definitions
 }
 
 // Slots is the set that this node holds.
@@ -168,6 +169,7 @@ func (l *Layout) Learn(id keyspace.Shard, facts protocol.Facts) {
 	l.Facts = slices.Clone(l.Facts)
 	l.Facts[id] = facts
 	l.noteBadge(id, facts)
+	l.compareDefinitions()
 	l.reroute()
 	if facts.Catalog == nil || facts.Catalog.Fingerprint == known {
 		return

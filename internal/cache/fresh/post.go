@@ -1,6 +1,7 @@
 package fresh
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/freshet/freshet/internal/cache/board"
@@ -64,9 +65,9 @@ func (l *Layout) standing(id keyspace.Shard) board.Standing {
 	return s
 }
 
-// barred follows Bypasses and DoubtsAbsence.
+// barred follows Bypasses, AwaitsDefinition and DoubtsAbsence.
 func (l *Layout) barred() (tables []board.Table) {
-	for _, name := range l.BypassTables {
+	for _, name := range slices.Concat(l.BypassTables, slices.Sorted(maps.Keys(l.definitions.awaited))) {
 		tables = append(tables, board.Table{Name: name, Entries: board.All})
 	}
 	for _, doubt := range l.confinement.doubts {

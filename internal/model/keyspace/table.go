@@ -58,3 +58,6 @@ type Table struct {
 	// Limited says that it is a limit, so a list of that many rows may have more behind it.
 	Limited bool
 }
+
+// Definition is a digest of a table's settings, such as its relation and its columns.
+type Definition uint64

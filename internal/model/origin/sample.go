@@ -164,6 +164,19 @@ func (c *Catalog) Table(name string) *Table {
 	return nil
 }
 
+// Defined reports whether the tables have their Definition. The catalog may be nil.
+func (c *Catalog) Defined() bool { return c != nil && len(c.Tables) > 0 && c.Tables[0].Definition != 0 }
+
+// DefinedAs returns a copy that has the definitions of another catalog with the same fingerprint.
+func (c *Catalog) DefinedAs(other *Catalog) *Catalog {
+	defined := *c
+	defined.Tables = slices.Clone(c.Tables)
+	for i := range min(len(c.Tables), len(other.Tables)) {
+		defined.Tables[i].Definition = other.Tables[i].Definition
+	}
+	return &defined
+}
+
 // FingerprintOf is like Fingerprint for one table: DDL on another's relations leaves it alone. It is zero for a table that is not cached.
 func (c *Catalog) FingerprintOf(name string) Fingerprint {
 	if t := c.Table(name); t != nil {
@@ -176,6 +189,8 @@ func (c *Catalog) FingerprintOf(name string) Fingerprint {
 type Table struct {
 	keyspace.Table
 	Version TableVersion
+	// Definition is that of the settings which the table was described under. Keepers of def741c leave it zero.
+	Definition keyspace.Definition `codec:"ignorable"`
 	// Others is the part of the catalog's fingerprint that only other tables account for.
 	Others Fingerprint
 	// Plan tells a filler how to read the table. Only package fill looks inside.

@@ -29,7 +29,7 @@ func (f *facts) describe(spec config.Spec) *origin.Catalog {
 	catalog.OldSetUp = f.shard.Format != 0 && f.shard.Format < RightsFormat
 	spec = f.beforeSplit(spec)
 	for i, configured := range spec.Tables {
-		described := origin.Table{Table: keysOf(spec, configured), Source: setup.RelationOf(configured).String()}
+		described := origin.Table{Table: keysOf(spec, configured), Source: setup.RelationOf(configured).String(), Definition: configured.Definition()}
 		tree := f.tree(i)
 		described.Others, described.Confined = f.others(i, tree), f.interlocks[i].Confined && f.routesAs(spec, configured)
 		if t, err := f.table(spec, i, tree); err != nil {
