@@ -25,7 +25,7 @@ func (s *shard) starveSenders() (resume func()) {
 			senders = append(senders, pgtest.Value[[]int](s.t, m, `SELECT ARRAY(SELECT pid FROM pg_stat_replication
 				WHERE application_name LIKE 'freshet:%:stream' AND write_lsn IS NOT NULL)`)...)
 		}
-		return complain(len(senders) == 2, "%d streams are open", len(senders))
+		return complain(len(senders) == min(2, len(s.Members)), "%d streams are open", len(senders))
 	})
 	signal := func(signal syscall.Signal) {
 		for _, pid := range senders {
@@ -39,8 +39,11 @@ func (s *shard) starveSenders() (resume func()) {
 }
 
 func TestUnchangedKeysStayInMemoryWhileNothingIsDecoded(t *testing.T) {
-	t.Parallel()
-	c := deploy(t, quorum)
+	variants(t, bothSources, keepsUnchangedKeysWhileNothingIsDecoded)
+}
+
+func keepsUnchangedKeysWhileNothingIsDecoded(t *testing.T, l layout) {
+	c := deploy(t, l)
 	s := c.shards[0]
 	c.warm("trips:10", "trips:11", "trips:12", "trips:5000", "trips:5001")
 	load := c.startLoad(c.toPrimary)

@@ -15,6 +15,7 @@ import (
 //  2. A new primary is alone, until a failover manager tells the replicas to follow it. Its commits wait for them.
 //
 // A scout on that member then names the keys in that log, and all others stay hits. See journal/two-streams.md.
+// The same scout serves a primary that has no replica, when its decoding is late.
 
 // aheadLinger is time enough for the stream to catch up once its source receives again.
 const aheadLinger = time.Second
@@ -34,7 +35,8 @@ func (rd *Reader) furthestAhead(now clock.Instant) int {
 		return -1
 	}
 	if primary := rd.ledger.Leadership.Primary(); primary >= 0 && rd.prober.Answering(now, primary) {
-		if newest.Sub(rd.ledger.Within(rd.ledger.Continuity.Received()).At) > scoutLag && rd.speaksForScout(primary) && rd.continuesStream(primary) {
+		unreceived := newest.Sub(rd.ledger.Within(rd.ledger.Continuity.Received()).At) > scoutLag
+		if (unreceived || rd.lateAlone()) && rd.speaksForScout(primary) && rd.continuesStream(primary) {
 			return primary
 		}
 		return -1
@@ -46,6 +48,16 @@ func (rd *Reader) furthestAhead(now clock.Instant) int {
 		}
 	}
 	return ahead
+}
+
+// lateAlone reports whether decoding is late on a shard that has no replica for a scout to read.
+func (rd *Reader) lateAlone() bool {
+	for i, m := range rd.config.Spec.Members {
+		if i != rd.stream.member && !m.Out {
+			return false
+		}
+	}
+	return rd.stream.state == open && rd.log.Ready() && rd.proven.At != 0 && rd.ledger.Newest().At.Sub(rd.proven.At) > scoutLag
 }
 
 // continuesStream reports whether the primary's log is known to go on from the stream's. It need not:
