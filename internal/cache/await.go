@@ -29,7 +29,7 @@ const (
 	inDoubt   = "this node cannot yet tell whether the store has lost a write that the token names; if that write's shard is gone for good, start a new session"
 	noFacts   = "this node has not yet heard from any shard"
 	newTable  = "the table has been added, but this node has not yet heard of it from a shard"
-	redefined = "the table's settings have changed, and the shard's keepers have yet to follow"
+	redefined = "the table's settings have changed, and this node and the shard's keepers do not yet have the same"
 )
 
 // waiter is a read that memory could not answer at once.
@@ -64,7 +64,7 @@ func (c *Cache) dispatch(now clock.Instant, w *waiter) {
 		w.fail(Elsewhere, elsewhere)
 		return
 	}
-	reason := noFacts
+	reason, awaited := noFacts, keyspace.Shard(0)
 	if l.AwaitsTable(key) {
 		reason = newTable
 	} else if l.Tables != nil {
@@ -81,7 +81,7 @@ func (c *Cache) dispatch(now clock.Instant, w *waiter) {
 		} else if s := c.shard(r.Shard); s == nil || l.Withholds(s.feed.Published.Load()) {
 			reason = l.Unrouted(key, bucket)
 		} else if l.AwaitsDefinition(r.Shard, w.Key) {
-			reason = redefined
+			reason, awaited = redefined, r.Shard
 		} else if l.Doubts(s.feed.Published.Load(), w.terms()) {
 			if reason = inDoubt; s.feed.Published.Load().Solo {
 				c.withShard(r.Shard, func(s *shard) { s.keepers.AskForDial(now, w.Arrived) })
@@ -95,10 +95,10 @@ func (c *Cache) dispatch(now clock.Instant, w *waiter) {
 	// move. A doubt about its token is worth waiting for, since the next round of probes settles it. So are new settings.
 	brief := reason == inDoubt || reason == redefined
 	if now >= w.deadline || w.Ordered && !brief || !c.limbo.add(w) {
-		if reason == noFacts {
-			c.withShard(0, func(s *shard) {
+		if reason == noFacts || reason == redefined {
+			c.withShard(awaited, func(s *shard) {
 				if problem := s.keepers.Problem(now); problem != "" {
-					reason += "; shard 0: " + problem
+					reason += fmt.Sprintf("; shard %d: %s", awaited, problem)
 				}
 			})
 		}
