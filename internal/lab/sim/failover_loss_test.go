@@ -82,7 +82,7 @@ func neverAdmitted(streams bool) Scenario {
 func TestAReadOnATimelineThatWasNeverAdmittedIsNoLoss(t *testing.T) {
 	t.Parallel()
 	for _, streams := range []bool{true, false} {
-		if err := brokenBy(t, neverAdmitted(streams), check.ReadYourWrites); err != nil {
+		if err := brokenBy(t, neverAdmitted(streams)); err != nil {
 			t.Error(err)
 		}
 	}

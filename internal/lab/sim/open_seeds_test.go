@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/lab/knownbug"
-	"github.com/freshet/freshet/internal/lab/sim/check"
 )
 
 // These bugs have no directed history yet. A change of timing can move a seed off its bug, so a pass does not show a fix.
@@ -15,15 +14,15 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 		id       knownbug.ID
 		scenario Scenario
 		seed     uint64
-		breaks   check.Promise
+		shows    symptom
 	}{
-		{"false-lost", Promotions, 17754092, check.ReadYourWrites},
+		{"false-lost", Promotions, 17754092, falseLoss},
 	} {
 		t.Run(fmt.Sprint(bug.id, " ", bug.seed), func(t *testing.T) {
 			var broken error
 			violation := runSeed(bug.scenario, bug.seed).Violation
 			if violation != nil {
-				if violation.Promise != bug.breaks {
+				if !bug.shows.matches(violation) {
 					t.Fatal(violation)
 				}
 				broken = violation

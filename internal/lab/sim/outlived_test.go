@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -52,16 +51,9 @@ func TestAnOldPromotionDoesNotReplaceARestartingPrimary(t *testing.T) {
 
 func TestAPromotionIsTakenForAFailoverIfNoKeeperSawThePrimaryAfterIt(t *testing.T) {
 	t.Parallel()
-	var broken error
-	failures, _ := sweep(Scenario{"no node runs", watched, func(w *World) {
+	knownbug.Assumed(t, "old-promotion", brokenBy(t, Scenario{"no node runs", watched, func(w *World) {
 		w.splitOff(func(*pgmodel.Member, time.Duration) { w.killNodes(6500 * ms) }, func() {})
-	}}, 1, 5, 5)
-	for _, f := range failures {
-		if broken = f.Violation; !slices.Contains(unwatched, f.Violation.Promise) {
-			t.Fatalf("seed %d: %v", f.seed, broken)
-		}
-	}
-	knownbug.Assumed(t, "old-promotion", broken)
+	}}, falseLoss, symptom{check.Interlock, "^s0m1 acknowledged a write, though no keeper may admit it"}))
 }
 
 func TestAFailoverToALaggingReplicaIsAdmittedHoweverLateItIsSeen(t *testing.T) {
@@ -127,5 +119,5 @@ func TestAFailoverIsAdmittedWhoseReplicasWereHeardLast(t *testing.T) {
 		w.rouseClients()
 		w.awaitCalm()
 		w.await(recoveryTime, w.unhealthy)
-	}}, check.Recovery)
+	}}, symptom{check.Recovery, "it is the primary on record.*freshet promoted 0 s0m1"})
 }

@@ -21,5 +21,5 @@ func TestABucketReturnsToAShardThatOnceLostItsRelease(t *testing.T) {
 		shard.Promote(shard.Members[1], false)
 		w.promoted(shard.Primary, 0)
 		w.pass(4 * second)
-	}}, check.Recovery)
+	}}, symptom{check.Recovery, "have been released since this shard's claim"})
 }

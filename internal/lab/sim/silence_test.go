@@ -51,7 +51,9 @@ func TestAReinstatedPrimarysWritesCountAtOnceIfItIsAnnounced(t *testing.T) {
 func TestAReinstatedPrimaryThatIsNeitherHeardNorAnnouncedPassesForDead(t *testing.T) {
 	t.Parallel()
 	unannounced := goBack(3*second, func(_ *World, old *pgmodel.Member) { old.Shard().Reinstate(old) })
-	knownbug.Assumed(t, "silent-writer", brokenBy(t, unannounced, check.StrictReads, check.BoundedStaleness))
+	knownbug.Assumed(t, "silent-writer", brokenBy(t, unannounced,
+		symptom{check.StrictReads, `\(shard 0, 2:[^)]*, lost\), though v\d+ \(shard 0, 1:[^)]*\) was acknowledged`},
+		symptom{check.BoundedStaleness, `\(shard 0, 2:[^)]*, lost\), though a newer primary acknowledged a write`}))
 }
 
 // raiseHeldTwin has a promoted member crash before its first write, and promote itself again while the nodes have lost its heir.

@@ -21,24 +21,6 @@ func (w *World) failOverToTwins(away, d time.Duration) {
 	w.promote(successor, d)
 }
 
-// expectBroken ends a test of a known bug.
-func expectBroken(t *testing.T, id knownbug.ID, s Scenario, breaks ...check.Promise) {
-	t.Helper()
-	knownbug.Expect(t, id, brokenBy(t, s, breaks...))
-}
-
-// brokenBy returns a violation in a scenario, which may break only the given promises.
-func brokenBy(t *testing.T, s Scenario, breaks ...check.Promise) (broken error) {
-	t.Helper()
-	failures, _ := sweep(s, 1, 10, 10)
-	for _, f := range failures {
-		if broken = f.Violation; !slices.Contains(breaks, f.Violation.Promise) {
-			t.Fatalf("seed %d: %v", f.seed, broken)
-		}
-	}
-	return broken
-}
-
 func TestATwinDoesNotPassForAPrimaryThatHasLeftTheList(t *testing.T) {
 	t.Parallel()
 	keepsPromises(t, Scenario{"unlisted before its twin appears", watched, func(w *World) {
@@ -61,7 +43,7 @@ func TestAWriteOnATwinIsLostToATokenThatNamesNoRun(t *testing.T) {
 		w.hide(primary, 3*second)
 		w.failOverToTwins(200*ms, 2*second)
 		w.obedient = false
-	}}, check.ReadYourWrites))
+	}}, silentLoss))
 }
 
 // The keepers take a twin for the primary, while the replicas follow the other one.
@@ -84,7 +66,7 @@ func TestAQuorumRecoversOnceTheTwinThatNobodyFollowedIsGone(t *testing.T) {
 	expectBroken(t, "twin-followers", Scenario{unfollowedTwin.Name, unfollowedTwin.Setup, func(w *World) {
 		w.noOperator = true
 		unfollowedTwin.Play(w)
-	}}, check.Recovery)
+	}}, symptom{check.Recovery, "member s0m2: it has log that the primary has lost"})
 }
 
 func TestAQuorumRecoversFromATwinByTheStepThatItsRefusalNames(t *testing.T) {

@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/lab/sim/check"
+)
+
+// symptom is how a known bug shows. The promise alone would not do: a false LOST and a step backwards break the same one.
+type symptom struct {
+	promise check.Promise
+	// detail is a regular expression.
+	detail string
+}
+
+var (
+	falseLoss  = symptom{check.ReadYourWrites, "was told that a write was lost, but none can have been$"}
+	silentLoss = symptom{check.ReadYourWrites, `though its session had v\d+ \([^)]*, lost\)$`}
+)
+
+func (s symptom) matches(v *check.Violation) bool {
+	return v.Promise == s.promise && regexp.MustCompile(s.detail).MatchString(v.Detail)
+}
+
+// expectBroken ends a test of a known bug.
+func expectBroken(t *testing.T, id knownbug.ID, s Scenario, symptoms ...symptom) {
+	t.Helper()
+	knownbug.Expect(t, id, brokenBy(t, s, symptoms...))
+}
+
+// brokenBy returns a violation in a scenario, which may show only the given symptoms.
+func brokenBy(t *testing.T, s Scenario, symptoms ...symptom) (broken error) {
+	t.Helper()
+	failures, _ := sweep(s, 1, 10, 10)
+	for _, f := range failures {
+		broken = f.Violation
+		if !slices.ContainsFunc(symptoms, func(s symptom) bool { return s.matches(f.Violation) }) {
+			t.Fatalf("seed %d: %v", f.seed, broken)
+		}
+	}
+	return broken
+}
