@@ -48,18 +48,24 @@ func TestAFillThatFailsForBeingLateDoesNotShowThatALockHasGone(t *testing.T) {
 	}
 }
 
+// wantOfAQuorum returns a keeper of three members that has just been asked for a fill.
+func wantOfAQuorum() *distant {
+	d := &distant{script: newScript(config.AcksQuorum, "a", "b", "c")}
+	cfg, catalog := d.config, tripsIn(1)
+	for i := range d.samples {
+		cfg.Spec.Members[i].FillURL = fmt.Sprint(i)
+		d.samples[i].Locked, d.samples[i].Catalog, d.samples[i].Shown = origin.Locks{true, true}, catalog, map[string]wal.LSN{"trips": 100}
+	}
+	d.Keeper = New(d.now, cfg, 1, d)
+	d.pass(5 * time.Second)
+	d.Receive(d.now, "node", protocol.Message{Want: &protocol.Want{Sent: d.now, Key: "trips:1", Wait: time.Second}})
+	d.Step(d.now)
+	return d
+}
+
 func TestAMissThatTwoReplicasHaveFailedGoesToThePrimary(t *testing.T) {
 	for _, obstacle := range []origin.Obstacle{origin.TableFails, origin.MemberFails} {
-		d := &distant{script: newScript(config.AcksQuorum, "a", "b", "c")}
-		cfg, catalog := d.config, tripsIn(1)
-		for i := range d.samples {
-			cfg.Spec.Members[i].FillURL = fmt.Sprint(i)
-			d.samples[i].Locked, d.samples[i].Catalog, d.samples[i].Shown = origin.Locks{true, true}, catalog, map[string]wal.LSN{"trips": 100}
-		}
-		d.Keeper = New(d.now, cfg, 1, d)
-		d.pass(5 * time.Second)
-		d.Receive(d.now, "node", protocol.Message{Want: &protocol.Want{Sent: d.now, Key: "trips:1", Wait: time.Second}})
-		d.Step(d.now)
+		d := wantOfAQuorum()
 		for attempt := range 2 {
 			if len(d.lives) != attempt+1 || d.last.Primary {
 				t.Fatalf("after %d failures there are %d leases, the last %+v", attempt, len(d.lives), d.last)
@@ -70,5 +76,17 @@ func TestAMissThatTwoReplicasHaveFailedGoesToThePrimary(t *testing.T) {
 		if !d.last.Primary || !d.guard.AsksForShown(d.now, 0) {
 			t.Errorf("the third lease is %+v, and the primary's locks are looked at: %t", d.last, d.guard.AsksForShown(d.now, 0))
 		}
+	}
+}
+
+func TestAMissGoesToThePrimaryInTimeIfTwoReplicasAnswerNoFill(t *testing.T) {
+	d := wantOfAQuorum()
+	for began := d.now; !d.last.Primary; d.pass(guard.ShortestLockPause) {
+		if d.now.Sub(began) > 500*time.Millisecond {
+			t.Fatalf("all %d leases were for replicas", len(d.lives))
+		}
+	}
+	if !d.guard.AsksForShown(d.now, 0) {
+		t.Error("the primary's locks are not looked at")
 	}
 }

@@ -22,7 +22,14 @@ In six runs, the slowest of 50 misses after both poolers had stopped took 74 to 
 ## Cost
 Up to four misses a second for each dead pooler take 20 ms longer.
 
-A pooler that hangs is known only once a connection to it times out. If both replicas' hang at once, misses can be refused for those 3 s. That was reasoned, and not run.
-
 ## Test
 `TestMissesGoToThePrimaryWhileTheReplicasPoolersAreDown` and `TestAMissThatTwoReplicasHaveFailedGoesToThePrimary` fail without the fix.
+
+## Poolers that hang
+A pooler that hangs was known only once a connection to it timed out. We had reasoned that two would have misses refused for 3 s. A test on real processes had nine in a row refused, over 10 s.
+Retries took turns on the two replicas, and a fill that fails for being late says nothing of its member.
+
+A replica that has answered no fill for 150 ms, beyond four usual fills, now counts as failing until it answers one. In the same test no miss was refused, and the first two took 0.3 and 0.4 s.
+The cost is that fills go to the primary while all replicas stall for that long.
+
+`TestMissesGoToThePrimaryWhileTheReplicasPoolersHang` and `TestAMissGoesToThePrimaryInTimeIfTwoReplicasAnswerNoFill` fail without that.

@@ -61,3 +61,28 @@ func TestMissesGoToThePrimaryWhileTheReplicasPoolersAreDown(t *testing.T) {
 		c.reads(c.client.Get, tripKey(id+100), tripRow(id+100, 0))
 	}
 }
+
+func TestMissesGoToThePrimaryWhileTheReplicasPoolersHang(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, quorum)
+	s, poolers := c.shards[0], new(relay.Valve)
+	for i := 1; i < len(s.listed); i++ {
+		s.listed[i].fillURL = pgshard.TierURLAt(c.through(s.Members[i].Addr, poolers))
+	}
+	c.start(quorum.nodes)
+	c.warm(tripKey(999))
+	c.awaitFresh()
+	defer poolers.Shut()()
+	// Each of the two guards has to find that out. On a slow machine that takes longer than a read.
+	var refusals []error
+	for id := range 20 {
+		if row, err := c.client.Get(t.Context(), tripKey(id)); err != nil {
+			refusals = append(refusals, err)
+		} else if string(row) != tripRow(id, 0) {
+			t.Errorf("%s is %s", tripKey(id), row)
+		}
+	}
+	if len(refusals) > 2 {
+		t.Errorf("%d misses failed: %v", len(refusals), refusals)
+	}
+}

@@ -296,11 +296,13 @@ type leases struct {
 	granted uint64
 	// lastMember got the last fill, so the next goes to another if it can.
 	lastMember int
+	// unanswered has the time of each member's first lease since it last answered one.
+	unanswered map[int]clock.Instant
 }
 
 func newLeases(seed uint64) leases {
 	return leases{demands: map[string]*demand{}, grants: map[origin.LeaseID]*grant{}, window: fillWindow{size: narrowestWindow},
-		lastID:   origin.LeaseID(seed),
+		lastID: origin.LeaseID(seed), unanswered: map[int]clock.Instant{},
 		fairness: fairness{clients: map[clientID]*appetite{}}}
 }
 

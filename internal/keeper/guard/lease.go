@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -87,6 +88,7 @@ func (gd *Guard) stepLeases(now clock.Instant) {
 			}
 			return false
 		}
+		gd.noteOverdue(now, g)
 		// Try again. If the first result still comes it is used, since its bounds say how fresh it is.
 		ls.enqueue(g.demand)
 		gd.alarm.By(now)
@@ -189,7 +191,7 @@ func (gd *Guard) fillSource(now clock.Instant, d *demand, table string) (member 
 func (gd *Guard) grant(now clock.Instant, d *demand, payer *share, table *origin.Table, bucket keyspace.Bucket, member int, basis proof.Proof) {
 	ls, m := &gd.leases, gd.ledger.Member(member)
 	ls.lastID++
-	ls.lastMember = member
+	ls.lastMember, ls.unanswered[member] = member, cmp.Or(ls.unanswered[member], now)
 	// A distant member needs a longer permit, but it must expire before another keeper can take the share over.
 	stretch := min(stretchFor(gd.prober.RoundTrip(member)), payer.heldUntil.Sub(now))
 	life := PermitLife + stretch
@@ -235,8 +237,9 @@ func (gd *Guard) Filled(now clock.Instant, id origin.LeaseID, fill origin.Fill) 
 	// A fill that failed for being late may never have asked for its table's lock.
 	late := fill.Outcome == origin.Failed && !fill.Locked && fill.Obstacle == origin.NoObstacle && now.Sub(g.issuedAt) >= g.lease.Lifetime
 	table, _ := keyspace.TableName(g.lease.Key)
-	if !late && gd.locked.note(now, table, g.member, fill) {
-		ls.recheck = true
+	if !late {
+		delete(ls.unanswered, g.member)
+		ls.recheck = gd.locked.note(now, table, g.member, fill) || ls.recheck
 	}
 	if fill.Unpaid > 0 {
 		gd.debts.add(table, g.permit.of, fill.Unpaid)

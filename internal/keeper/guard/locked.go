@@ -108,3 +108,15 @@ func (gd *Guard) replicasFailFills(now clock.Instant) bool {
 	}
 	return gd.prober.AnyReplica(now, obstructed) && !gd.prober.AnyReplica(now, usable)
 }
+
+// hungAge is how long a member may answer no fill before that counts as an obstacle. Its pooler may hang while its
+// probes succeed, and a connection takes longer to time out than a read does.
+const hungAge = 150 * time.Millisecond
+
+// noteOverdue takes a fill that has not been answered in its time.
+func (gd *Guard) noteOverdue(now clock.Instant, g *grant) {
+	since, unanswered := gd.leases.unanswered[g.member]
+	if unanswered && !g.lease.Primary && now.Sub(since) > hungAge+4*gd.leases.typical {
+		gd.locked.note(now, everyTable, g.member, origin.Fill{Obstacle: origin.MemberFails})
+	}
+}
