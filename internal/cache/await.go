@@ -17,8 +17,8 @@ import (
 
 // Waiting reads of all shards share one budget of memory, so a shard that is unlikely to answer may have only a few.
 const (
-	// maxWaiters bounds the reads that wait on one healthy shard. Half as many again may, of tables or clients that have few.
-	maxWaiters = 16 << 10
+	// maxWaiters bounds the reads that wait on one healthy shard. Up to three quarters more may, of tables or clients that have few.
+	maxWaiters, fewOfATable = 16 << 10, 256
 	// maxStalled bounds those that wait for a shard's proofs to resume, and those that wait to be routed.
 	maxStalled = 4 << 10
 	// maxHopeless bounds those of a shard that has no proof or no keeper.

@@ -334,3 +334,16 @@ func TestTablesThatPassAnothersGateAreBoundedAndThenComeBehindIt(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoLockedTablesLeaveRoomForTheReadsOfAThird(t *testing.T) {
+	p := newPressed(onTime, 0)
+	p.addTables("u", "v")
+	p.offer(0, onTime)
+	for p.admitted('t', 0) && p.admitted('u', 0) {
+	}
+	for read := range 100 {
+		if !p.admitted('v', 0) {
+			t.Fatalf("read %d of the third table is refused, with %d waiting", read, p.shard(0).waiters.Load())
+		}
+	}
+}

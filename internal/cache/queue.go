@@ -104,6 +104,9 @@ func (s *waiting) full(now clock.Instant, w *waiter, key string) bool {
 		}
 		// The rest is for tables that have few reads, since another may be locked, and for the modest clients whose room those take.
 		table := s.waiters.countFor(key)
+		if w.Waiting < modestWaiting && (table == nil || table.Load() < fewOfATable) {
+			return asked >= maxWaiters*7/4 // Several locked tables may have taken all of that.
+		}
 		return asked >= maxWaiters*3/2 || !s.waiters.hasPlace(table, 0) && (w.Waiting >= modestWaiting || table.Load() >= maxWaiters)
 	}
 }

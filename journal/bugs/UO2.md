@@ -16,8 +16,11 @@ At a gate, the reads of tables that pass it do not count against a client with f
 
 The tester's load had 196 and 231 of about 900 modest reads refused at once. The first change alone left 4 to 73, and leaving out only the tables without a gate did no better. With both changes, four runs had 0, 0, 0 and 2.
 
+Two locked tables could still take all that room, and every miss of a third was then refused. So 4,096 more places are kept for modest clients' reads of tables that have fewer than 256 waiting.
+
 ## Cost
-Two locked tables can together take all that room, if over 500 modest clients wait on them.
+Up to 28,672 reads wait on a shard. It now takes eighteen locked tables to fill that.
 
 ## Test
 `TestBurstsOfTwoTablesLeaveRoomForAModestClient` and `TestABurstThatPassesAnotherTablesGateLeavesRoomForItsModestClients` failed before.
+So did `TestTwoLockedTablesLeaveRoomForTheReadsOfAThird`.
