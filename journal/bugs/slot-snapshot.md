@@ -27,3 +27,5 @@ By the source, a replica older than 16.9 or 17.5 counts a writer of a crashed pr
 ## Test
 `TestMakingASlotHoldsUpNoReplay`, which fails with the SQL function. `TestAMemberEndsTheMakingOfASlotForAFrozenNode` fails without the timers.
 `TestAnAttemptAtASlotThatRunsOutLeavesNoneAndTheNextWorks` covers the cancel request.
+
+`TestMakingASlotHoldsUpNoPromotion` promotes a replica while a slot is being made there. It passed when it was written, so the two hung promotions remain untraced.

@@ -2,11 +2,14 @@ package probe
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"runtime"
 	"slices"
 	"syscall"
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -216,4 +219,22 @@ func awaitList(t *testing.T, shard *shardtest.Shard, list string) {
 	shardtest.Await(t, "sessions have the list", func() bool {
 		return pgtest.Value[string](t, shard.Primary(), "SHOW synchronous_standby_names") == list
 	})
+}
+
+func TestWithoutASuperusersSetUpAReloadThatChangesNothingKeepsTheQuorum(t *testing.T) {
+	t.Parallel()
+	shard, p := startBelieved(t)
+	shard.Exec(dropSuperuser)
+	shard.Exec(nextSecond)
+	shard.Exec("SELECT pg_reload_conf()")
+	p.until("it has seen the reload", func(s origin.Sample) bool { return s.SyncPending })
+	broken := errors.New("the list is still doubted after three commits")
+	for id := range 3 {
+		shard.Exec(fmt.Sprintf("INSERT INTO trips VALUES (%d)", id))
+		shardtest.Await(t, "it looks again", func() bool { return p.session == nil || p.session.standbys.due() })
+		if believed(p.take(none)) {
+			broken = nil
+		}
+	}
+	knownbug.Expect(t, "reload-doubt", broken)
 }

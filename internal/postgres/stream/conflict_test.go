@@ -143,3 +143,23 @@ func TestAReplicaKeepsNoWatchdogOnceItsSlotIsMade(t *testing.T) {
 	<-made
 	shardtest.AwaitSQL(t, replica, "SELECT ("+watchdogs+") = 0")
 }
+
+func TestMakingASlotHoldsUpNoPromotion(t *testing.T) {
+	t.Parallel()
+	for name, sql := range map[string]string{"it waits for log": "SELECT", "it waits for a writer": "BEGIN; INSERT INTO trips VALUES (1); SELECT pg_log_standby_snapshot(), pg_switch_wal()"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Async: true})
+			replica := shard.Members[1]
+			r := launch(t, shard, replica)
+			shardtest.Await(t, "a slot is being made", func() bool { return r.position() > 0 || !pgtest.Value[bool](t, replica, noTierSlots) })
+			_, err := pgtest.Connect(t, shard.Primary().DSN).Exec(t.Context(), sql)
+			shardtest.Must(t, err)
+			shardtest.AwaitSQL(t, replica, fmt.Sprintf("SELECT pg_last_wal_replay_lsn() >= '%s'", shard.Flushed()))
+			shard.Primary().Kill()
+			if !pgtest.Value[bool](t, replica, "SELECT pg_promote(wait_seconds => 25)") {
+				t.Error("the promotion has not ended")
+			}
+		})
+	}
+}
