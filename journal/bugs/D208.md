@@ -27,6 +27,7 @@ Other evidence was weighed and not built:
 | An unlogged sequence, to show a clean stop | A promotion can leave one unreadable. |
 
 The first version recorded the notes' limits as cuts. The simulator then gave readers `LOST` after plain restarts.
+A second tester (a model) found that a run's own promotion excused a later recovery (U301), and that a backend's crash left no new note (U303). Both are mended.
 
 ## Cost
 Each row that is written reads one more sequence, which was not timed. There are 50 new sequences.
@@ -34,4 +35,4 @@ There are new needless alarms: for a crash and a restart that no node saw with n
 [K4](K4.md) has what is left.
 
 ## Test
-`TestARestoreAndARestartThatNoNodeSawAreReported` was expected to fail, and passes. `TestARestoreBetweenTwoKnownRunsIsReported` and `TestADumpThatWasRestoredBeforeAnyNodeRanIsReported` fail without the fix. The other tests of `notes_test.go` hold that restarts give no alarm. `TestACrashAndARestartThatNoNodeSawLoseNothingWithNoWriteBetween` is expected to fail.
+`TestARestoreAndARestartThatNoNodeSawAreReported` was expected to fail, and passes. `TestARestoreBetweenTwoKnownRunsIsReported` and `TestADumpThatWasRestoredBeforeAnyNodeRanIsReported` fail without the fix. The other tests of `notes_test.go` hold that restarts give no alarm. `TestACrashAndARestartThatNoNodeSawLoseNothingWithNoWriteBetween`, `TestARestartThatNoNodeSawLosesNothingWithoutTheInterlock` and seed 31001175 in `TestSeedsOfOpenBugs` are expected to fail.

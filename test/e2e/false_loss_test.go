@@ -135,9 +135,24 @@ func TestACrashAndARestartThatNoNodeSawLoseNothingWithNoWriteBetween(t *testing.
 	check(t, s.Primary().Start(t.Context()))
 	s.restart(s.Primary())
 	c.start(1)
+	c.expectAlarm(token)
+}
+
+func TestARestartThatNoNodeSawLosesNothingWithoutTheInterlock(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, layout{settings: "interlock: off"})
+	s := c.shards[0]
+	token := c.tokenOf(s.Primary(), 1, 1)
+	s.restart(s.Primary())
+	c.start(1)
+	c.expectAlarm(token)
+}
+
+// expectAlarm takes the token of a write to trip 1 that survives, though nothing shows it.
+func (c *tier) expectAlarm(token string) {
 	_, err := c.answer(c.resume(token).Get, "trips:1")
 	if !errors.Is(err, freshet.ErrWriteLost) {
-		check(t, err)
+		check(c.T, err)
 	}
-	knownbug.Expect(t, "D208", err)
+	knownbug.Expect(c.T, "D208", err)
 }

@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"syscall"
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
@@ -96,4 +98,19 @@ func TestADumpThatWasRestoredBeforeAnyNodeRanIsReported(t *testing.T) {
 	c.start(1)
 	c.isToldOnce(loser, "trips:1", tripRow(1, 0))
 	c.reads(c.resume(kept).Get, "trips:2", tripRow(2, 1))
+}
+
+func TestABackendsCrashAWriteAndARestartThatNoNodeSawLoseNothing(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	s := c.shards[0]
+	writer := pgtest.Value[int](t, s.Primary(), "SELECT pid FROM pg_stat_activity WHERE backend_type = 'walwriter'")
+	check(t, syscall.Kill(writer, syscall.SIGKILL))
+	eventually(t, func() error {
+		return s.Primary().Exec(t.Context(), "SELECT 1 / num_nonnulls(pg_last_wal_replay_lsn())")
+	})
+	token := c.tokenOf(s.Primary(), 1, 1)
+	s.restart(s.Primary())
+	c.start(1)
+	c.reads(c.resume(token).Get, "trips:1", tripRow(1, 1))
 }

@@ -28,8 +28,10 @@ func (g *Lineage) Heed(notes []origin.Note, heritage origin.Heritage) (news bool
 		g.progress.Changed = max(g.progress.Changed, own.Began+1)
 	}
 	g.measure()
-	if slices.ContainsFunc(earlier, func(note origin.Note) bool { return note.Booted == own.Booted }) {
-		g.Restore(protocol.Restored{Heritage: heritage, At: own.Began})
+	for i, note := range earlier {
+		if note.Booted == own.Booted && note.Replaced && !notes[i+1].Replaced {
+			g.Restore(protocol.Restored{Heritage: heritage, At: notes[i+1].Began})
+		}
 	}
 	return true
 }
@@ -56,7 +58,7 @@ func (g *Lineage) notedEnd(i int) wal.LSN {
 	if slices.ContainsFunc(g.runs, func(r run) bool { return r.Start.Replayed == wal.Reset && r.Booted > note.Booted }) {
 		return wal.Reset
 	}
-	promoted := slices.ContainsFunc(g.history.Forks, func(fork wal.Position) bool { return note.Began <= fork.LSN && fork.LSN <= next.Began })
+	promoted := slices.ContainsFunc(g.history.Forks, func(fork wal.Position) bool { return note.Began < fork.LSN && fork.LSN <= next.Began })
 	seen := slices.ContainsFunc(g.runs, func(r run) bool { return r.Recovery == next.Interlude })
 	if next.Interlude != 0 && !promoted && !seen {
 		return note.Began

@@ -32,3 +32,10 @@ func TestAReadOfAnUnknownRunIsKeptOnlyByItsNote(t *testing.T) {
 		}
 	}
 }
+
+func TestARunsOwnPromotionExplainsNoLaterRecovery(t *testing.T) {
+	v := viewAfter(startsOn("b", 1000), noted(origin.Note{Booted: unseenRun, Began: 500}, origin.Note{Booted: secondRun, Began: 900, Interlude: 7}))
+	if got := v.fateOfWrite(unseenRun, 2, 700); got != lost {
+		t.Errorf("its write has fate %d", got)
+	}
+}

@@ -160,13 +160,15 @@ func TestLosses(t *testing.T) {
 	}
 }
 
+var restarts = Scenario{"restarts", writing(everyKind...), func(w *World) {
+	restart := func(w *World, t target) { w.crashMember(t.shard.Primary, t.d/10) }
+	w.playFaults(slices.Concat(nodeFaults, networkFaults, slices.Repeat([]faultKind{restart}, 8)), 500*ms, 5*second)
+}}
+
 // Nothing is lost here, so the checker fails any read that is told so.
 func TestRestartsLoseNothing(t *testing.T) {
 	t.Parallel()
-	keepsPromises(t, Scenario{"restarts", writing(everyKind...), func(w *World) {
-		restart := func(w *World, t target) { w.crashMember(t.shard.Primary, t.d/10) }
-		w.playFaults(slices.Concat(nodeFaults, networkFaults, slices.Repeat([]faultKind{restart}, 8)), 500*ms, 5*second)
-	}}, 200)
+	keepsPromises(t, restarts, 200)
 }
 
 func TestTokensThatNameNoIncarnationKeepThePromises(t *testing.T) {

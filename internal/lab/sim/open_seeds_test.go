@@ -17,6 +17,7 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 		shows    symptom
 	}{
 		{"false-lost", Promotions, 17754092, falseLoss},
+		{"D208", restarts, 31001175, falseLoss},
 	} {
 		t.Run(fmt.Sprint(bug.id, " ", bug.seed), func(t *testing.T) {
 			var broken error

@@ -22,9 +22,9 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.booted() RETURNS bigint LANGUAGE sql IMMUTABLE
   RETURN extract(epoch FROM pg_postmaster_start_time()) * 1000000;
 
--- A dump that is restored over the database makes its files anew, as does a copy from a template. Either begins another run.
+-- A dump that is restored over the database makes its files anew, as does a copy from a template. Either takes a new note, and so does the recovery from a backend's crash.
 CREATE OR REPLACE FUNCTION freshet.run_key() RETURNS bigint LANGUAGE sql IMMUTABLE
-  RETURN freshet.booted() + hashtext(pg_relation_filepath('freshet.noted'));
+  RETURN freshet.booted() + hashtext(pg_relation_filepath('freshet.noted')) + coalesce(pg_last_wal_replay_lsn() - '0/0', 0);
 
 -- A trigger's test, with the writer's rights.
 CREATE OR REPLACE FUNCTION freshet.is_noted() RETURNS boolean LANGUAGE sql
@@ -60,7 +60,7 @@ BEGIN
     RETURN NEXT;
   END LOOP;
   same := marks >> 41 = own >> 41;
-  IF (same AND booted = freshet.booted()) IS NOT TRUE THEN
+  IF (same AND booted = freshet.booted() AND began >= coalesce(pg_last_wal_replay_lsn() - '0/0', 0)) IS NOT TRUE THEN
     RETURN QUERY SELECT made + 1, freshet.booted(), (coalesce(CASE WHEN same THEN pg_last_wal_replay_lsn() END, freshet.log_end()) - '0/0')::bigint, own;
   END IF;
 END
