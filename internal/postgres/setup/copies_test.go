@@ -39,6 +39,7 @@ func TestAFullDumpIsRestoredWithItsInterlock(t *testing.T) {
 	pgtest.Exec(t, from, "SELECT freshet.admit()")
 	fresh, script := pgtest.Start(t, pgtest.Options{}).Primary(), dump(t, from)
 	restore(t, fresh, script)
+	pgtest.Exec(t, fresh, "SELECT freshet.admit()")
 	pgtest.Exec(t, fresh, write)
 	expectError(t, fresh, "INSERT INTO trips VALUES (3)", "FR003")
 	expect(t, fresh, isConfined+", freshet.seal() <> 0", "(t,t)")
@@ -200,4 +201,17 @@ func TestATemporaryTableCostsNoLookAtTheCachedTables(t *testing.T) {
 	if scans != 0 {
 		t.Errorf("freshet.tables was read %d times", scans)
 	}
+}
+
+func TestADumpOfAShardWithReplicasTakesWritesOnlyInThePrimarysPlace(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Async: true})
+	elsewhere := pgtest.Start(t, pgtest.Options{}).Primary()
+	restore(t, elsewhere, dump(t, shard.Primary()))
+	expectError(t, elsewhere, write, held)
+	pgtest.Exec(t, elsewhere, "SELECT freshet.admit()")
+	pgtest.Exec(t, elsewhere, write)
+
+	shardtest.Must(t, shard.Primary().Upgrade(t.Context()))
+	pgtest.Exec(t, shard.Primary(), write)
 }

@@ -85,7 +85,8 @@ DECLARE
   marked bigint  := freshet.disk_mark();
 BEGIN
   IF NOT native AND freshet.wal_timeline() = 1 AND freshet.backup_id() = 0 THEN
-    RETURN true; -- It is a new cluster, from a dump or pg_upgrade.
+    -- It is a new cluster, from a dump or pg_upgrade. Anywhere but in the primary's place it may be in a replica's, for which the record speaks.
+    RETURN freshet.replicas() = 0 OR freshet.place_of(last) = freshet.place_of(own);
   ELSIF stayed AND blind AND NOT moved AND freshet.replicas() = 0 AND NOT freshet.lacks_name_slot() THEN
     RETURN true; -- The shard has no other member, and nothing tells this from a crash.
   ELSIF stayed AND blind AND NOT moved AND freshet.stayed_primary() THEN
