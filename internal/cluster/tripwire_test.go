@@ -151,3 +151,15 @@ func TestANodeJoinsThoughEtcdIsRestoredAfterItHasReadTheRecords(t *testing.T) {
 	must(t, err)
 	b.Close()
 }
+
+func TestARecordStandsIfTheOnlyNodeDiesJustAfterTheFounding(t *testing.T) {
+	w := newWorld(t)
+	a := w.join("a")
+	w.awaitNaming(a, "x")
+	a.Close()
+	var broken error
+	if w.join("a").View().Records[0].Doubted {
+		broken = errors.New("the record is doubted, though etcd has run throughout")
+	}
+	knownbug.Expect(t, "TF6", knownbug.ByChance(broken))
+}

@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -135,6 +136,13 @@ func (s Shard) SameMembers(other Shard) bool {
 	return slices.EqualFunc(s.Members, other.Members, func(a, b Member) bool { return a.URL == b.URL })
 }
 
+// Trims reports whether the shard differs from an earlier one only in lacking some members, and not the one at a server.
+func (s Shard) Trims(earlier Shard, kept string) bool {
+	fewer := len(s.Members) < len(earlier.Members)
+	earlier.Members = slices.DeleteFunc(slices.Clone(earlier.Members), func(m Member) bool { return m.Server() != kept && !slices.Contains(s.Members, m) })
+	return fewer && reflect.DeepEqual(s, earlier)
+}
+
 // byMajority reports whether a proof can do without some member that might be promoted.
 func (s Shard) byMajority() bool { return s.Acks == AcksQuorum }
 
@@ -144,16 +152,23 @@ func (s Shard) Votes(member int) bool { return !s.Members[member].Out }
 // Locks is how many of those locks a keeper needs. It is all of them where a proof needs all those members to answer anyway,
 // and otherwise a majority. Either way two keepers cannot both have enough, even while they disagree about which members are out.
 func (s Shard) Locks() int {
-	votes := 0
-	for i := range s.Members {
-		if s.Votes(i) {
-			votes++
-		}
-	}
+	votes := s.votes()
 	if s.byMajority() {
 		return votes/2 + 1
 	}
 	return max(1, votes)
+}
+
+// NeedsAllLocks reports whether that is every one of them.
+func (s Shard) NeedsAllLocks() bool { return s.Locks() >= s.votes() }
+
+func (s Shard) votes() (n int) {
+	for i := range s.Members {
+		if s.Votes(i) {
+			n++
+		}
+	}
+	return n
 }
 
 // Member is one PostgreSQL server.

@@ -25,6 +25,8 @@ type Config struct {
 	Trial bool
 	// Superseded says that other keepers have a newer list of members, and may need none of this one's locks.
 	Superseded bool
+	// Outgoing says that the newer list only lacks some replicas. The record then still speaks for them, until this keeper's turn to restart.
+	Outgoing bool
 	// Record is the shard's, from the same view of etcd as Spec.
 	Record protocol.Record
 	// FormerLists has the servers in service under each earlier Spec that some node may still be using.
@@ -50,6 +52,6 @@ func (c *Config) forStream() stream.Config {
 func (c *Config) forGuard() guard.Config {
 	return guard.Config{
 		Shard: c.Shard, Spec: c.Spec, Rank: c.Rank, Nodes: c.Nodes, FormerLists: c.FormerLists,
-		Trial: c.Trial, Superseded: c.Superseded, Adrift: c.Adrift, Contested: c.Contested,
+		Trial: c.Trial, Superseded: c.Superseded, Outgoing: c.Outgoing, Adrift: c.Adrift, Contested: c.Contested,
 	}
 }

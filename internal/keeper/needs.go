@@ -42,7 +42,7 @@ func (n *needs) Question(now clock.Instant, member int) origin.Question {
 		return origin.Question{}
 	}
 	return origin.Question{
-		Locks: n.guard.LocksFor(now, member), Admit: n.ledger.Leadership.Admits(member),
+		Locks: n.guard.LocksFor(now, member), Admit: n.ledger.Leadership.Admits(member), History: n.ledger.Leadership.History(),
 		DDL: n.stream.AsksForDDL(member), Shown: n.guard.AsksForShown(now, member),
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/origin"
 )
 
 // The other stream has ended with the old primary, so closing this one would cost the shard its entries.
@@ -68,5 +69,35 @@ func TestAnUnadmittedServerProvesNothingThoughAReplicaHasItsHistory(t *testing.T
 	replica.History, replica.Receiver = twin.History, 7
 	if s.pass(3 * time.Second); s.ledger.Newest().At != 0 {
 		t.Errorf("it has the proof %+v", s.ledger.Newest())
+	}
+}
+
+func TestAnOldPrimaryThatMerelyStartsAgainStopsNoProof(t *testing.T) {
+	s := newSealed(t, config.AcksPrimary)
+	s.silent[a] = true
+	s.promote(b)
+	s.passProving(t, true)
+	old := &s.samples[a]
+	s.silent[a], old.Started, old.Resumed, old.Held = false, 9, 100, 150
+	s.passProving(t, true)
+	s.commit(a, 200)
+	s.passProving(t, false)
+}
+
+func TestAQuorumOfTwoSpendsWhileOneMemberIsLost(t *testing.T) {
+	for name, lost := range map[string]int{"the primary": a, "the replica": b} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(config.AcksQuorum, "a", "b")
+			for i := range s.samples {
+				s.samples[i].Interlock.Seal, s.samples[i].Locked = 5, origin.Locks{true, true}
+			}
+			s.pass(3 * time.Second)
+			if s.silent[lost] = true; lost == a {
+				s.promote(b)
+			}
+			if s.pass(3 * time.Second); !s.spends() {
+				t.Error("it does not spend")
+			}
+		})
 	}
 }

@@ -22,8 +22,8 @@ type Status struct {
 	Admission string
 	// Unlisted names standbys that are no members. A failover to one would take no writes.
 	Unlisted []string
-	// WroteAfter is for the proof.Turn of the next keeper.
-	WroteAfter clock.Instant
+	// These are for the proof.Turn of the next keeper.
+	WroteAfter, VacantSince clock.Instant
 }
 
 // MemberStatus describes a member as the keeper sees it.
@@ -39,7 +39,7 @@ func (k *Keeper) Status(now clock.Instant) Status {
 		Source: -1, Feeding: k.stream.Log().Ready() && now.Sub(k.stream.Proven().At) < protocol.Usable, Guard: k.guard.State().Guard,
 		Proving: k.proofs(now) == protocol.Flowing,
 		Granted: k.guard.Granted(), Queued: k.guard.Queued(),
-		Admission: k.prober.AdmissionProblem(now), Unlisted: k.ledger.Unlisted(), WroteAfter: k.ledger.Leadership.WroteAfter(),
+		Admission: k.prober.AdmissionProblem(now), Unlisted: k.ledger.Unlisted(), WroteAfter: k.ledger.Leadership.WroteAfter(), VacantSince: k.ledger.VacantSince(),
 	}
 	if k.stream.Open() {
 		status.Source = k.stream.Member()

@@ -62,7 +62,8 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 		case r == nil || !sameRouting(r.spec, view.Spec) || !spec.SharesDatabase(r.config.Spec):
 			r = startRunner(n, view, cfg)
 		case r.staleAt != 0 && now >= r.staleAt:
-			cfg.Turn = proof.Turn{Listed: r.listedAt, Due: r.staleAt, WroteAfter: r.status().WroteAfter}
+			last := r.status()
+			cfg.Turn = proof.Turn{Listed: r.listedAt, Due: r.staleAt, WroteAfter: last.WroteAfter, VacantSince: last.VacantSince}
 			r = startRunner(n, view, cfg)
 		case spec.SameMembers(r.spec.Shards[shard]):
 			r.staleAt = 0
@@ -74,7 +75,7 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 			// Until its turn it goes on streaming, but spends only if that keeps the new keepers from it.
 			stale := r.config
 			stale.Superseded = stale.Superseded || ks.outdated || !cluster.Overlap(stale.Spec, spec)
-			stale.Record, stale.FormerLists = cfg.Record, cfg.FormerLists
+			stale.Record, stale.FormerLists, stale.Outgoing = cfg.Record, cfg.FormerLists, spec.Trims(stale.Spec, cfg.Record.Server)
 			beCautious(&stale, view)
 			r.reconfigure(view, stale)
 		}

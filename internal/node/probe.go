@@ -47,6 +47,7 @@ func (r *runner) probeLoop(task *reactor.Task, member int, requests *requests) {
 	defer prober.Close()
 	notices := notices{watchedAt: clock.Now(), began: clock.Now()}
 	var claim probe.Claim
+	var audit audit
 	logger := r.logger.With("member", target.Config().Name)
 	for r.ctx.Err() == nil {
 		if len(requests.waiting) == 0 {
@@ -86,6 +87,7 @@ func (r *runner) probeLoop(task *reactor.Task, member int, requests *requests) {
 			r.do(func(now clock.Instant) { r.keeper.ProbeFailed(now, member, err) })
 			continue
 		}
+		audit.annotate(r, task, member, &sample, question.History)
 		if sample.Overheld {
 			logger.Warn("giving up a stream whose slot holds more WAL than four times max_wal_size")
 		}

@@ -60,21 +60,21 @@ func (r *runner) company(ctx context.Context, claim *probe.Claim, prober *probe.
 }
 
 // takeRecord gives the keeper a view's record, unless it has a later one. It reports whether the view has the keeper's
-// settings. If not, keepers.configure will bring both, unless the keeper has an old list and awaits its restart. The caller holds mu.
+// settings, or lacks only some replicas. If not, keepers.configure will bring both, unless the keeper has an old list and awaits its restart. The caller holds mu.
 func (r *runner) takeRecord(now clock.Instant, view *cluster.View) bool {
 	if int(r.shard) >= len(view.Spec.Shards) {
 		return false
 	}
 	is := view.Standing(r.shard)
-	same := is.SameSettings(standingOf(r.told))
+	same, outgoing := is.SameSettings(standingOf(r.told)), is.Spec.Trims(r.told.Spec, is.Record.Server)
 	if view.Serial > r.toldSerial && (same || !is.Spec.SameMembers(r.told.Spec)) {
-		changed := !is.Record.Equal(r.told.Record) || !reflect.DeepEqual(is.FormerLists, r.told.FormerLists)
-		r.told.Record, r.told.FormerLists, r.toldSerial = is.Record, is.FormerLists, view.Serial
+		changed := !is.Record.Equal(r.told.Record) || !reflect.DeepEqual(is.FormerLists, r.told.FormerLists) || outgoing != r.told.Outgoing
+		r.told.Record, r.told.FormerLists, r.told.Outgoing, r.toldSerial = is.Record, is.FormerLists, outgoing, view.Serial
 		if changed {
 			r.keeper.Reconfigure(now, r.told)
 		}
 	}
-	return same
+	return same || outgoing
 }
 
 // followRecords passes each new record to its keeper. It is no chore, since those can take a while.

@@ -91,7 +91,7 @@ func (r *runner) reconfigure(view *cluster.View, cfg keeper.Config) {
 	r.config = cfg
 	r.do(func(now clock.Instant) {
 		if view.Serial < r.toldSerial {
-			cfg.Record, cfg.FormerLists = r.told.Record, r.told.FormerLists
+			cfg.Record, cfg.FormerLists, cfg.Outgoing = r.told.Record, r.told.FormerLists, r.told.Outgoing
 		}
 		r.told, r.toldSerial = cfg, max(r.toldSerial, view.Serial)
 		r.keeper.Reconfigure(now, cfg)

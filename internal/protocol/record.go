@@ -27,6 +27,9 @@ type Record struct {
 	// Successors lists the members that were seen as standbys for as long as the named primary was seen to commit. Any other
 	// may have been split off, so its promotion counts only while it is new.
 	Successors []string `json:"successors,omitempty"`
+	// Reprieved lists the members that have only just been struck off those, when the primary's log ended at ReprievedAt.
+	Reprieved   []string `json:"reprieved,omitempty"`
+	ReprievedAt wal.LSN  `json:"reprieved_at,omitempty"`
 	// Ordered says that the operator has named the server, and no keeper has heard from it since. History is still the former primary's.
 	Ordered bool `json:"ordered,omitempty"`
 	// Former is the server that was named before such an order.
@@ -70,7 +73,8 @@ func (r Record) Equal(other Record) bool {
 		slices.EqualFunc(r.PassedOver, other.PassedOver, Primary.Equal) && slices.Equal(r.Deposed, other.Deposed)
 	sameStanding := r.Count == other.Count && r.Ordered == other.Ordered && r.Doubted == other.Doubted && r.Contested == other.Contested && r.Seal == other.Seal
 	sameRivals := slices.Equal(r.Rivals, other.Rivals) && slices.Equal(r.Usurpers, other.Usurpers)
-	return sameNaming && sameStanding && sameRivals && r.sameSeals(other) && slices.Equal(r.Successors, other.Successors)
+	sameSuccessors := slices.Equal(r.Successors, other.Successors) && slices.Equal(r.Reprieved, other.Reprieved) && r.ReprievedAt == other.ReprievedAt
+	return sameNaming && sameStanding && sameRivals && r.sameSeals(other) && sameSuccessors
 }
 
 // OnlyBehind reports whether an unsealed server has the triggers of all tables but those that are withheld.
@@ -105,6 +109,7 @@ func (r Record) Name(server string, history wal.History) Record {
 	former := Primary{cmp.Or(r.Former, r.Server), r.History}
 	r.Server, r.Former, r.History, r.Ordered, r.Doubted, r.Contested = server, "", history, false, false, false
 	r.PassedOver = slices.DeleteFunc(slices.Clone(r.PassedOver), func(p Primary) bool { return !r.competes(p) })
+	r.Reprieved, r.ReprievedAt = nil, 0
 	deposed := r.Deposed
 	if history.Descends(former.History) && !slices.Contains(deposed, former.Server) {
 		deposed = append(slices.Clone(deposed[max(0, len(deposed)+1-mostPassedOver):]), former.Server)

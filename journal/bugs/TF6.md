@@ -61,3 +61,14 @@ A first version of the second stopped the stale node cleanly, and passed without
 `TestAMarkDoesNotComeBackWithASnapshotWhileNoNodeRuns` was an expected failure before the leases. They were also tried with real processes and `etcdutl snapshot restore`.
 `TestAMarkDoesNotComeBackWithASnapshotFromBeforeItsVigil` failed before a mark came with a pair.
 `TestAMarkDoesNotComeBackWithASnapshotFromAReleaseWithoutVigils` and `TestAStaleNodeThatIsAloneInAnEmptiedEtcdDoesNotServe` show what is open.
+
+## The needless doubts (open)
+A later review weighed these, and built none.
+
+| Doubt | Idea | Why not |
+| --- | --- | --- |
+| etcd restarted while no node ran | Compare its ids and raft term | A snapshot of its disk keeps both, and may lack a naming. |
+| All nodes died before the second lease | Compare the first lease's age with the wall clock | No other promise rests on two machines' clocks. |
+| Marks must be repeated | Let a marked member's answer do | Most marked members are dead, and a mark that was lost would not show. |
+
+`TestARecordStandsIfTheOnlyNodeDiesJustAfterTheFounding` is expected to fail.

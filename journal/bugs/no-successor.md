@@ -1,4 +1,4 @@
-# no-successor: A failover just after a cut needs a command (open)
+# no-successor: A failover just after a cut needs a command
 
 ## Found by
 The simulator: seed 17151571 of `TestRandomFaultsBesideAMemberThatStaysDead` at e8218b0.
@@ -10,8 +10,15 @@ The simulator: seed 17151571 of `TestRandomFaultsBesideAMemberThatStaysDead` at 
 
 Reads stay refused. The refusal names `freshet promoted`, which ends it.
 
-## Why it is open
-To that keeper, both replicas may have been split off during the cut, while the primary took writes. To keep successors for longer would admit such a copy.
+## Cause
+To that keeper, both replicas may have been split off during the cut, while the primary took writes.
+
+## Fix
+The record notes where the primary's log ended when it struck a successor off. A promotion that forks at or after that point came later than the cut, and is admitted.
+The note goes once the primary has answered for 2 s more. To keep successors for longer, with no such test, would admit a copy that was split off.
+
+## Cost
+One more write to etcd for each replica that falls silent. A replica that lags behind that point still needs the command.
 
 ## Test
-`TestAFailoverIsAdmittedWhoseReplicasWereHeardLast` is expected to fail.
+`TestAFailoverIsAdmittedWhoseReplicasWereHeardLast` was expected to fail before.

@@ -60,3 +60,8 @@ A restored base backup waits for a node. So does a primary that has replicas, un
 
 ## Test
 `identity_test.go` and `naming_test.go` in the set-up, and `same_timeline_test.go`.
+
+## The waits that stay (open)
+A later review looked for a way to spare a restart its wait for a node, and built none.
+Under a new host name or port, the server has just what a snapshot of its disk has elsewhere. After a crash with no slot, it has just what a replica has that was started without `standby.signal`.
+To let either take writes would give stale reads in the other history. `TestAPrimaryWithReplicasAndNoSlotNeedsNoNodeAfterACrash` is expected to fail.

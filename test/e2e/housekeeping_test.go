@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/freshet/freshet"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
@@ -36,7 +35,10 @@ func TestADeposedPrimaryStopsReadsByAWriteAndNotByItsHousekeeping(t *testing.T) 
 		}
 		s.set(old, "autovacuum", "on")
 		s.await(old, "SELECT last_autoanalyze IS NOT NULL FROM pg_stat_user_tables WHERE relname = 'trips'")
-		knownbug.Expect(t, "housekeeping", knownbug.ByChance(c.firstRefusal("trips:1", tripRow(1, 1))))
+		pgtest.Exec(t, old, "BEGIN; UPDATE trips SET rev = 2; ROLLBACK; CHECKPOINT")
+		check(t, c.firstRefusal("trips:1", tripRow(1, 1)))
+		pgtest.Exec(t, old, "UPDATE trips SET rev = 2 WHERE id = 1")
+		c.withholds("trips:1", "second primary")
 	})
 }
 

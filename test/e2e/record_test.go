@@ -65,7 +65,8 @@ func TestAnOldPrimaryThatCrashedIsNotTakenForANewOneAfterAPowerCut(t *testing.T)
 	c.refuses(c.client.GetStrict, "trips:1", bound)
 	c.takesNoWrite(old.DSN)
 	check(t, successor.Start(t.Context()))
-	c.neverStale("trips:1", tripRow(1, 1))
+	c.writeOnceAdmitted(successor.DSN, 2)
+	c.follows("trips:1", tripRow(1, 2))
 	c.takesNoWrite(old.DSN)
 }
 

@@ -191,3 +191,41 @@ func TestALostReplicaMayBeRemovedWhileItsConnectionLingers(t *testing.T) {
 	c.follows("trips:1", tripRow(1, 2))
 	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 2))
 }
+
+func TestAStandbyThatIsListedLongAfterItsFailoverIsAdmitted(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, asyncPair)
+	s := c.shards[0]
+	all, unlisted := slices.Clone(s.listed), s.Members[1]
+	s.listed = all[:1]
+	c.sealed(2)
+	check(t, s.Members[0].Stop(t.Context()))
+	c.promoteInVain(unlisted)
+	s.await(unlisted, "SELECT clock_timestamp() - freshet.promoted_by() > '3 s'")
+	c.relist(all...)
+	c.writeOnceAdmitted(unlisted.DSN, 2)
+	c.follows("trips:1", tripRow(1, 2))
+}
+
+func TestMissesGoOnWhileADeadReplicaIsTakenOffTheList(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, async)
+	s := c.sealed(2)
+	s.Members[2].Kill()
+	id := 1_000_000
+	miss := func() error {
+		id++
+		_, err := c.client.Get(t.Context(), tripKey(id))
+		return err
+	}
+	eventually(t, miss)
+	s.listed = s.listed[:2]
+	c.reload()
+	c.awaitStatus(func(status admin.Status) error {
+		// A busy machine may make one late. It cannot give this cause.
+		if err := miss(); err != nil && strings.Contains(err.Error(), "settings have changed") {
+			t.Fatal(err)
+		}
+		return complain(len(status.Shards[0].Members) == 2, "%s has the old list", status.Node)
+	})
+}

@@ -34,7 +34,12 @@ type Config struct {
 	Rank, Nodes int
 	FormerLists [][]string
 
-	Trial, Superseded, Adrift, Contested bool
+	Trial, Superseded, Outgoing, Adrift, Contested bool
+}
+
+// otherRules reports whether some keeper may do without a lock that this one needs. An outgoing keeper's own list is a former one.
+func (c *Config) otherRules() bool {
+	return len(c.FormerLists) > 1 || len(c.FormerLists) == 1 && !c.Outgoing
 }
 
 // Stream is what a guard asks of a stream.Reader, which explains each method. None of them changes it.
@@ -84,7 +89,7 @@ func New(now clock.Instant, config Config, seed uint64, effects Effects, alarm *
 
 // Reconfigure takes new settings. The list of members must stay the same.
 func (gd *Guard) Reconfigure(now clock.Instant, config Config) {
-	if config.Spec.Acks != gd.config.Spec.Acks || len(gd.config.FormerLists) > 0 {
+	if config.Spec.Acks != gd.config.Spec.Acks || gd.config.otherRules() {
 		gd.rights.settingsAt = now
 	}
 	gd.config = config

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/keeper/prober"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
@@ -17,7 +16,7 @@ import (
 // which needs no coordinator and ends by itself when the keeper dies, freezes or is cut off.
 // Each keeper normally guards one share, so that misses go on while the other's changes hands.
 //
-// Under acks: primary, enough is all. So while the record is seen to name one member, the lock on that one does as well.
+// Under acks: primary, or of two members, enough is all. So while the record is seen to name one member, the lock on that one does as well.
 const (
 	// LockTerm is how long after sending a probe a keeper believes in a lock that it reported.
 	LockTerm = 400 * time.Millisecond
@@ -215,7 +214,7 @@ func (gd *Guard) stepShare(now clock.Instant, s *share) {
 // patience is how long the keeper holds on to too few of a share's locks.
 func (gd *Guard) patience(now clock.Instant, s *share, held int) time.Duration {
 	naming, sealed := gd.ledger.Leadership.Naming()
-	hasNamed := sealed && gd.config.Spec.Acks != config.AcksQuorum && now < s.locks[naming.Member].until
+	hasNamed := sealed && gd.recordMaySuffice() && now < s.locks[naming.Member].until
 	if !gd.config.Contested && (hasNamed || held >= gd.config.Spec.Locks()) {
 		return electionPatience
 	}
@@ -248,8 +247,7 @@ func (gd *Guard) rightByLocks(now clock.Instant, s *share) (_ lock, held int) {
 // The record is believed for as long as a lock, so the handover also outlasts a keeper that has the former primary's.
 func (gd *Guard) rightByRecord(now clock.Instant, s *share) (lock, bool) {
 	naming, sealed := gd.ledger.Leadership.Naming()
-	otherRules := len(gd.config.FormerLists) > 0 && !flaw.On(flaw.Acks)
-	if !sealed || gd.config.Spec.Acks == config.AcksQuorum || otherRules || gd.config.Adrift {
+	if !sealed || !gd.recordMaySuffice() || gd.config.Adrift {
 		return lock{}, false
 	}
 	for i, l := range s.locks {
@@ -266,6 +264,12 @@ func (gd *Guard) rightByRecord(now clock.Instant, s *share) (lock, bool) {
 		l.since = max(l.since, gd.rights.settingsAt)
 	}
 	return lock{l.since, min(l.until, naming.Read.Add(LockTerm))}, true
+}
+
+// recordMaySuffice reports whether every other keeper needs the named primary's lock too.
+func (gd *Guard) recordMaySuffice() bool {
+	otherRules := gd.config.otherRules() && !flaw.On(flaw.Acks)
+	return gd.config.Spec.NeedsAllLocks() && !otherRules
 }
 
 // locksNeeded is how many members' locks make this keeper a guard.

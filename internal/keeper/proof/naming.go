@@ -45,7 +45,7 @@ func (n namer) next(formerLists [][]string) protocol.Record {
 		next = n.noteBehind(next, &n.members[i])
 		next.Seal, next.Unsealed = n.members[i].Interlock.Seal, n.unsealed(n.members[i].Interlock.Seal)
 		next = n.passOverLosers(next, &n.members[i])
-		next.Successors = n.successors(i)
+		next = n.strikeOff(next, i)
 	}
 	next = n.noteUsurpers(next)
 	next.Rivals = n.rivalsUnder(next)

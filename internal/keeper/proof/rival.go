@@ -8,6 +8,7 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
@@ -19,12 +20,24 @@ func (l *Leadership) noteCommits(m *Member, next *origin.Sample) {
 	same := m.Primary && next.Primary && m.History.Equal(next.History)
 	moved := m.transacted(next)
 	m.commitsApart = same && !m.History.Equal(l.history) && (m.commitsApart || moved && m.Sent > l.historyAt)
-	if moved || !same || m.Started != next.Started {
+	// A commit before a restart would show in the snapshot after it, unless the log is a copy that has grown back.
+	restartedIdle := len(m.Snapshot.Running) == 0 && next.Resumed >= m.Held
+	if moved || !same || m.Started != next.Started && !restartedIdle {
 		m.committed = max(next.Held, next.After, origin.PrimaryUpper(next.Inserted))
+	}
+	if unwritten(next, l.history) {
+		m.committed, m.commitsApart = min(m.committed, next.UnwrittenSince), false
+	} else if m.UnwrittenSince != 0 && next.Held > m.Held {
+		m.committed = max(m.committed, next.Held) // A commit may have shown before it was flushed.
 	}
 	if next.Primary && !same {
 		m.promotedAt = l.now
 	}
+}
+
+// unwritten reports whether a primary's log has been read, and has no write that a history lacks.
+func unwritten(s *origin.Sample, history wal.History) bool {
+	return s.UnwrittenSince != 0 && s.UnwrittenSince <= history.Shared(s.History)
 }
 
 // Rival reports whether a member in service may be acknowledging writes that proofs would not cover.
@@ -167,7 +180,8 @@ func (l *Leadership) noteWritesApart(i int, next *origin.Sample) {
 	heard := func(j int) bool { return l.members[j].leads(next.History) && l.members[j].silentSince == 0 }
 	gained := next.Held > m.Held && !m.Backlog && l.count(heard) == 0
 	if next.Primary {
-		gained = next.Snapshot.Next != m.Snapshot.Next && l.mayAcknowledge(*next)
+		ended := next.Snapshot.Next != m.Snapshot.Next && !unwritten(next, r.History)
+		gained = (ended || m.UnwrittenSince != 0 && next.Written) && l.mayAcknowledge(*next)
 	}
 	m.writesApart = m.writesApart || sameRun && apart(&m.Sample, r.Record) && gained
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
 	"github.com/freshet/freshet/internal/model/clock"
@@ -32,6 +33,8 @@ type entry struct {
 	// restored says that the record has gone back, and no node has noticed.
 	restored bool
 	former   []formerSpec
+	// spec is the settings, once they have been edited.
+	spec config.Shard
 }
 
 // outranks reports whether etcd has lost this entry's record, given what it has.
@@ -167,8 +170,11 @@ func (r *runner) learn() {
 
 func (r *runner) take(e entry) {
 	r.entry, r.config.Record, r.config.FormerLists = e, e.record, e.formerLists()
+	r.config.Outgoing = r.outgoing(e)
 	r.keeper.Reconfigure(r.now(), r.config)
 }
+
+func (r *runner) outgoing(e entry) bool { return e.spec.Trims(r.config.Spec, e.record.Server) }
 
 // ReadRecord implements keeper.Recording.
 func (r *runner) ReadRecord(sent clock.Instant) {
@@ -185,6 +191,8 @@ func (r *runner) ReadRecord(sent clock.Instant) {
 		case err != nil:
 		case !r.believe(r.shard, read) && read.revision >= r.believed[r.shard.Number].revision:
 			err = errWentBack
+		case r.outgoing(r.believed[r.shard.Number]):
+			r.take(r.believed[r.shard.Number])
 		case r.believed[r.shard.Number].settings != r.settings:
 			err = errSettings
 		}

@@ -182,7 +182,8 @@ func (p *process) replaceStaleKeepers() {
 	for i, r := range p.runners {
 		if r.staleAt != 0 && p.world.Now() >= r.staleAt {
 			due := p.now().Add(r.staleAt - p.world.Now())
-			r.successor.Turn = proof.Turn{Listed: due.Add(-time.Duration(r.successor.Rank) * restartStagger), Due: due, WroteAfter: r.keeper.Status(p.now()).WroteAfter}
+			last := r.keeper.Status(p.now())
+			r.successor.Turn = proof.Turn{Listed: due.Add(-time.Duration(r.successor.Rank) * restartStagger), Due: due, WroteAfter: last.WroteAfter, VacantSince: last.VacantSince}
 			r.stop()
 			r.successor.Record, r.successor.FormerLists = r.config.Record, r.config.FormerLists
 			p.runners[i] = startRunner(p, r.shard, r.successor, r.entry)

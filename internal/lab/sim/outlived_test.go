@@ -105,7 +105,7 @@ func TestAPromotionThatTakesNoWritesIsNoLossUnderADoubtedRecord(t *testing.T) {
 
 func TestAFailoverIsAdmittedWhoseReplicasWereHeardLast(t *testing.T) {
 	t.Parallel()
-	expectBroken(t, "no-successor", Scenario{"the primary answers first, and dies", watched, func(w *World) {
+	keepsPromises(t, Scenario{"the primary answers first, and dies", watched, func(w *World) {
 		shard, primary, a, b := w.firstShard()
 		w.pass(second)
 		w.hide(primary, 2500*ms)
@@ -119,5 +119,5 @@ func TestAFailoverIsAdmittedWhoseReplicasWereHeardLast(t *testing.T) {
 		w.rouseClients()
 		w.awaitCalm()
 		w.await(recoveryTime, w.unhealthy)
-	}}, symptom{check.Recovery, "it is the primary on record.*freshet promoted 0 s0m1"})
+	}}, 40)
 }

@@ -50,7 +50,7 @@ func (w *World) edit(shard *pgmodel.Shard, apply change, followed func()) bool {
 	}
 	w.spec.Shards = slices.Clone(w.spec.Shards)
 	w.spec.Shards[shard.Number] = spec
-	next.settings++
+	next.settings, next.spec = next.settings+1, spec
 	if len(spec.Members) == 1 {
 		shard.ListedAlone.Begin()
 	}

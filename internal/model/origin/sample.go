@@ -67,6 +67,10 @@ type Sample struct {
 	Commits CommitDefault
 	// Snapshot is what a primary showed. It is unset on a replica.
 	Snapshot Snapshot
+	// UnwrittenSince, unless it is zero, is a position past which a primary's log has no commit of a write, as far as Held.
+	UnwrittenSince wal.LSN
+	// Written says that the log has been read for that, and has one.
+	Written bool
 	// NoDDL says that the probe looked, and no transaction was altering a cached table once Held had been read.
 	NoDDL bool
 	// Shown has, for each table, a position up to which a primary shows every commit that changed it. It is immutable, and unset unless asked for.
@@ -109,6 +113,8 @@ type Question struct {
 	// Admit is the history whose primary may take writes. The probe's session holds the admission lock for as long as it
 	// is asked to, and shows a primary of just that history.
 	Admit wal.History
+	// History is the shard's. A primary that it has left behind may answer with Sample.UnwrittenSince.
+	History wal.History
 	// DDL has a primary's probe find out Sample.NoDDL, which costs the server more.
 	DDL bool
 	// Shown does the same for Sample.Shown.

@@ -90,8 +90,7 @@ func (d *decoder) writes(xid origin.XID) *writes {
 func (d *decoder) decode(r record) error {
 	var handle func(*decoder, record, payload) error
 	switch op := r.info & operationMask; {
-	case r.manager == heapManager && (op == heapInsert || op == heapDelete || op == heapUpdate || op == heapHotUpdate),
-		r.manager == heap2Manager && op == heap2MultiInsert:
+	case r.changesRows():
 		handle = (*decoder).write
 	case r.manager == transactionManager && (op == commit || op == commitPrepared || op == abort || op == abortPrepared):
 		handle = (*decoder).end

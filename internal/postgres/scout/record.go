@@ -12,19 +12,21 @@ type manager uint8
 const (
 	logManager         manager = 0
 	transactionManager manager = 1
+	storageManager     manager = 2
 	databaseManager    manager = 4
 	standbyManager     manager = 8
 	heap2Manager       manager = 9
 	heapManager        manager = 10
+	btreeManager       manager = 11
 )
 
 // The operations that matter, each under its manager, in the bits of a record's info.
 const (
 	operationMask = 0x70
 
-	// A checkpoint at shutdown is zero.
-	onlineCheckpoint = 0x10
-	logSwitch        = 0x40
+	shutdownCheckpoint = 0x00
+	onlineCheckpoint   = 0x10
+	logSwitch          = 0x40
 
 	commit         = 0x00
 	abort          = 0x20
@@ -34,7 +36,8 @@ const (
 	databaseCopy   = 0x00
 	databaseCreate = 0x10
 
-	standbyLock = 0x00
+	standbyLock         = 0x00
+	runningTransactions = 0x10
 
 	heap2MultiInsert = 0x50
 
@@ -54,6 +57,12 @@ type record struct {
 	body    []byte
 	// cut is how many bytes of its main data the body lacks.
 	cut int
+}
+
+func (r record) changesRows() bool {
+	op := r.info & operationMask
+	return r.manager == heapManager && (op == heapInsert || op == heapDelete || op == heapUpdate || op == heapHotUpdate) ||
+		r.manager == heap2Manager && op == heap2MultiInsert
 }
 
 func (c *cursor) xid() origin.XID { return origin.XID(c.uint32()) }

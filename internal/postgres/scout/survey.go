@@ -25,9 +25,8 @@ var (
 // Survey reads a landmark's stamp from a member's log.
 func Survey(ctx context.Context, target postgres.Target, request origin.SurveyRequest) (stamp origin.Stamp, err error) {
 	// The file before may have been removed, so none is begun without need.
-	fileBefore := func(lsn wal.LSN) wal.LSN { return lsn - 1 - (lsn-1)%request.Segment }
-	from := max(request.Through-request.Through%pageBytes-nearLog, fileBefore(request.Through))
-	for ; err == nil && from+farLog >= request.Through; from = fileBefore(from) {
+	from := max(request.Through-request.Through%pageBytes-nearLog, fileBefore(request.Through, request.Segment))
+	for ; err == nil && from+farLog >= request.Through; from = fileBefore(from, request.Segment) {
 		if stamp, err = lastStamp(ctx, target, request, from); stamp != 0 {
 			return stamp, nil
 		}
@@ -35,12 +34,29 @@ func Survey(ctx context.Context, target postgres.Target, request origin.SurveyRe
 	return 0, fmt.Errorf("survey of %s: %w", target, cmp.Or(context.Cause(ctx), err, errNoStamp))
 }
 
-// lastStamp reads from the start of a page, and returns zero if no record has a stamp.
-func lastStamp(ctx context.Context, target postgres.Target, request origin.SurveyRequest, from wal.LSN) (origin.Stamp, error) {
+// fileBefore returns the start of the file that has the last byte before a position.
+func fileBefore(lsn, segment wal.LSN) wal.LSN { return lsn - 1 - (lsn-1)%segment }
+
+// readThrough passes the records up to a position to note.
+func readThrough(ctx context.Context, target postgres.Target, history wal.History, log *logReader, through wal.LSN, note func(record) error) error {
 	sender, err := Connect(ctx, target, postgres.Survey)
 	if err != nil {
-		return 0, err
+		return err
 	}
+	err = readLog(ctx, sender, history, log, func(data []byte) error {
+		if err := log.read(data[:min(wal.LSN(len(data)), through-log.at)], note); err != nil || log.at < through {
+			return err
+		}
+		return errArrived
+	})
+	if errors.Is(err, errArrived) {
+		return nil
+	}
+	return cmp.Or(err, errShutdown)
+}
+
+// lastStamp reads from the start of a page, and returns zero if no record has a stamp.
+func lastStamp(ctx context.Context, target postgres.Target, request origin.SurveyRequest, from wal.LSN) (origin.Stamp, error) {
 	var last origin.Stamp
 	note := func(r record) error {
 		stamp, err := r.stamp()
@@ -51,13 +67,7 @@ func lastStamp(ctx context.Context, target postgres.Target, request origin.Surve
 	}
 	log := newLogReader(from, request.Segment)
 	log.seeking = true
-	err = readLog(ctx, sender, request.History, log, func(data []byte) error {
-		if err := log.read(data[:min(wal.LSN(len(data)), request.Through-log.at)], note); err != nil || log.at < request.Through {
-			return err
-		}
-		return errArrived
-	})
-	if !errors.Is(err, errArrived) {
+	if err := readThrough(ctx, target, request.History, log, request.Through, note); err != nil {
 		return 0, err
 	}
 	return last, nil

@@ -1,9 +1,11 @@
 package setup_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -132,4 +134,15 @@ func TestAReplicaIsHeldOnceTheSetUpsRoleHasLostItsFileRights(t *testing.T) {
 	shard.Settle()
 	shardtest.Must(t, shard.Members[1].RestartAsPrimary(t.Context()))
 	expectError(t, shard.Members[1], write, held)
+}
+
+func TestAPrimaryWithReplicasAndNoSlotNeedsNoNodeAfterACrash(t *testing.T) {
+	t.Parallel()
+	a := setUpByOwner(t, 1, "NOREPLICATION").Primary()
+	crashAndStart(t, a)
+	err := a.Exec(t.Context(), write)
+	if err != nil && !strings.Contains(err.Error(), held) {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "same-timeline", err)
 }
