@@ -157,7 +157,7 @@ func (a *agent) upkeep(ctx context.Context, due *renewal) error {
 	}
 	// After a gap the renewal counts as soon as the records have been read again. A node that waited for the next would be adrift.
 	trusted := a.renewed.began != 0 && a.loads.Load() >= a.renewed.loadsDue
-	if err := a.ownChores.Run(ctx, a.putBackIfBehind, a.defendName, a.reviewDisplaced, a.publishRecord, a.announce, a.arrive, a.doubtForgotten); err != nil {
+	if err := a.ownChores.Run(ctx, a.putBackIfBehind, a.defendName, a.reviewDisplaced, a.publishRecord, a.announce, a.leaveCopy, a.arrive, a.doubtForgotten); err != nil {
 		return err
 	}
 	if trusted && a.cluster.HomeProblem() == nil {

@@ -96,7 +96,7 @@ func (a *agent) confirm(ctx context.Context, patience time.Duration) (view *View
 	if err != nil {
 		return nil, fmt.Errorf("etcd does not answer: %w", err)
 	}
-	if reply.Header.Revision < followed {
+	if a.noteEtcd(reply.Header); reply.Header.Revision < followed {
 		wake.Up(a.startOver)
 		return nil, errWentBack
 	}

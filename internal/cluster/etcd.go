@@ -58,6 +58,7 @@ func (a *agent) load(ctx context.Context) (unreadable, err error) {
 		return nil, err
 	}
 	a.asked.Store(false)
+	a.noteEtcd(reply.Header)
 	unreadable = a.state.reset(reply.Header.Revision, changesOf(a.prefix, (*clientv3.GetResponse)(reply.Responses[0].GetResponseRange())))
 	a.loads.Add(1)
 	a.state.notify()
@@ -188,12 +189,8 @@ func (a *agent) operations(changes []change) (ops []clientv3.Op) {
 func (a *agent) transact(ctx context.Context, conditions []clientv3.Cmp, ops []clientv3.Op) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	var closed bool
-	a.state.read(func(r *records) {
-		closed, conditions = r.home.ClosedFor != "", append(slices.Clip(conditions), a.unchanged(homeKey, r.revisions[homeKey]))
-	})
-	if closed {
-		return ErrMoved
+	if err := a.cluster.HomeProblem(); errors.Is(err, ErrMoved) {
+		return err
 	}
 	reply, err := a.client.Load().Txn(ctx).If(conditions...).Then(ops...).Commit()
 	switch {

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/freshet/freshet/internal/model/placement"
 )
 
@@ -130,6 +132,30 @@ func (a *agent) beginHome(ctx context.Context) error {
 	return a.amendHome(ctx, func(r *records) (home, bool) {
 		k := a.state.kept
 		return k.nextHome(), r.home.ID == "" && r.edition.Founded != k.edition.Founded && k.outranks(r)
+	})
+}
+
+// noteEtcd takes the header of an answer. Another etcd at the same address may have been restored from a snapshot, home and all.
+func (a *agent) noteEtcd(header *pb.ResponseHeader) {
+	a.state.read(func(*records) {
+		if s := a.state; s.etcd != header.GetClusterId() {
+			s.etcd, s.abandoned = header.GetClusterId(), s.kept.homes
+		}
+	})
+}
+
+// inCopy reports whether the records have the home that they had in another etcd.
+func (s *state) inCopy() bool { return slices.Contains(s.abandoned, s.records.homeID()) }
+
+// leaveCopy gives such records a home of their own.
+func (a *agent) leaveCopy(ctx context.Context) error {
+	return a.amendHome(ctx, func(*records) (home, bool) { return a.state.kept.nextHome(), a.state.inCopy() })
+}
+
+// renameHome is for a starting node whose etcd may be such a copy. Keepers that still use the original then show as another cluster's.
+func (a *agent) renameHome(ctx context.Context) error {
+	return a.amendHome(ctx, func(r *records) (home, bool) {
+		return home{ID: placement.HomeID(rand.Text()), Awaited: r.home.Awaited, Forgotten: r.home.Forgotten}, true
 	})
 }
 

@@ -2,10 +2,12 @@ package cluster
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
 
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -67,7 +69,7 @@ func aboutToMove(t *testing.T) (w *world, a, b *Cluster, way *route) {
 	a, b = w.joinWith("a", way.addr, store), w.join("b")
 	w.settle(a, b)
 	w.awaitNaming(a, "x")
-	w.startEtcd()
+	w.startEtcd(func(cfg *embed.Config) { cfg.InitialClusterToken = "another" })
 	return w, a, b, way
 }
 
@@ -76,14 +78,7 @@ func TestNoNodeTrustsTheRecordInAnEtcdThatAnotherHasLeft(t *testing.T) {
 		t.Run(target, func(t *testing.T) {
 			w, a, b, old := aboutToMove(t)
 			if target == "a copy" {
-				all, err := b.agent.client.Load().Get(t.Context(), "/", clientv3.WithPrefix())
-				must(t, err)
-				for _, kv := range all.Kvs {
-					if kv.Lease == 0 {
-						_, err := w.client.Put(t.Context(), string(kv.Key), string(kv.Value))
-						must(t, err)
-					}
-				}
+				w.copyFrom(b)
 			}
 			w.moveTo(a, w.addr())
 			w.awaitNaming(a, "y")
@@ -170,4 +165,40 @@ func TestAnEtcdThatWasOutOfReachIsClosedWhenItReturns(t *testing.T) {
 		_, err := readRecord(b)
 		return err != nil && strings.Contains(err.Error(), "has moved")
 	})
+}
+
+// copyFrom gives the newest etcd the keys of a node's, as a snapshot would.
+func (w *world) copyFrom(c *Cluster) {
+	all, err := c.agent.client.Load().Get(w.t.Context(), "/", clientv3.WithPrefix())
+	must(w.t, err)
+	for _, kv := range all.Kvs {
+		for n := kv.Version; n > 0 && kv.Lease == 0; n-- {
+			_, err := w.client.Put(w.t.Context(), string(kv.Key), string(kv.Value))
+			must(w.t, err)
+		}
+	}
+}
+
+func TestANodeThatStartsOnACopyOfEtcdSharesNoHomeWithTheOriginal(t *testing.T) {
+	w, a, b, _ := aboutToMove(t)
+	eventually(t, "there is a tripwire", func() (set bool) {
+		b.state.read(func(r *records) { set = r.tripwire != tripwire{} })
+		return set
+	})
+	w.copyFrom(b)
+	a.Close()
+	if a = w.join("a"); slices.Contains(a.Homes().IDs, b.Homes().IDs[0]) || a.View().Records[0].Believed() {
+		t.Errorf("the copy has the homes %q, and the record %+v", a.Homes().IDs, a.View().Records[0])
+	}
+}
+
+func TestANodeWhoseAddressLeadsToACopyOfEtcdAwaitsTheOthers(t *testing.T) {
+	w, a, b, way := aboutToMove(t)
+	w.copyFrom(b)
+	way.leadTo(w.addr())
+	eventually(t, "the node has moved", func() bool { return w.alive("a") })
+	trustsNothing(t, a)
+	w.awaitNaming(b, "y")
+	w.moveTo(b, w.addr())
+	w.awaitTrust(a, "y")
 }

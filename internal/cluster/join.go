@@ -30,6 +30,7 @@ func (a *agent) join(ctx context.Context, reached func()) error {
 		client, reply, err := open(ctx, cfg.Etcd)
 		if err == nil {
 			a.client.Store(client)
+			a.noteEtcd(reply.Header)
 			unreadable = a.state.reset(reply.Header.Revision, changesOf(a.prefix, reply))
 		}
 		return err

@@ -139,7 +139,7 @@ func (s *state) incomplete() error {
 	switch {
 	case s.foreign:
 		return ErrOtherCluster
-	case s.records.behind || len(s.lost) > 0:
+	case s.records.behind || len(s.lost) > 0 || s.inCopy():
 		return errBehind
 	}
 	return nil

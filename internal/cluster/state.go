@@ -69,6 +69,9 @@ type state struct {
 	kept    kept
 	// foreign says that etcd has come to hold another cluster's records.
 	foreign bool
+	// etcd is the id of the last etcd that answered, and abandoned has the homes that this node had before that one.
+	etcd      uint64
+	abandoned []placement.HomeID
 	// believed has the latest of each storedRecord that this node has seen, and lost the keys of those that etcd lacks.
 	believed map[string]storedRecord
 	lost     map[string]bool

@@ -173,7 +173,7 @@ func (a *agent) outstayTripwire(ctx context.Context) {
 func (a *agent) checkTripwire(ctx context.Context, alone bool) error {
 	var found tripwire
 	var needed bool
-	a.state.read(func(r *records) { found, needed = r.tripwire, r.watchedOver() })
+	a.state.read(func(r *records) { found, needed = r.tripwire, r.watchedOver() || len(r.primaries) > 0 })
 	// A cluster has no tripwire for its first seconds, in which its nodes are starting.
 	if !needed || found == (tripwire{}) && !alone {
 		return nil
@@ -183,9 +183,11 @@ func (a *agent) checkTripwire(ctx context.Context, alone bool) error {
 		return err
 	}
 	if !alone {
+		var renamed int64
+		a.state.read(func(r *records) { renamed = r.revisions[homeKey] })
 		waiting, cancel := context.WithTimeout(ctx, 3*tripwireGap)
 		defer cancel()
-		if a.state.await(waiting, func(r *records) bool { return r.tripwire != found || !r.watchedOver() }) == nil {
+		if a.state.await(waiting, func(r *records) bool { return r.tripwire != found || r.revisions[homeKey] != renamed }) == nil {
 			return nil
 		}
 	}
@@ -197,7 +199,10 @@ func (a *agent) checkTripwire(ctx context.Context, alone bool) error {
 		}
 	}
 	a.log.Warn("etcd was restarted or restored while no node ran, so each shard needs an answer from every member, or freshet promoted")
-	return a.doubtRecords(ctx)
+	if err := a.doubtRecords(ctx); err != nil {
+		return err
+	}
+	return a.renameHome(ctx)
 }
 
 func (a *agent) doubtRecords(ctx context.Context) error {
