@@ -62,3 +62,7 @@ A trace of the fills showed that the locked table was held to its few tries. The
 We guessed that the keeper's repeated look at the parked misses took the time. Without the race detector that is about 13% of a node's, which is 6% to 8% of a processor, and no other part stood out. So it was left.
 
 `TestARunPassesThoughAGeneratorIsKeptWaitingForAProcessor` is the expected failure. It pauses a generator for a second, and needs no crowded machine.
+
+## A scout's test that timed out
+`TestAScoutReadsPastABacklogOfMoreKeysThanItLists` once timed out under load. Twelve copies on one processor, under the race detector, all did so: reading 210,000 keys took longer than the 30 s that a test waits.
+Half of those rows only filled the last 8 MB of log, which a scout does not sum up. Padding does that now, and all twelve pass with the same wait and the same check.

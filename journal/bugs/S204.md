@@ -15,6 +15,8 @@ A guard leases nothing while 16 MiB of rows wait for a proof.
 That is not the whole cause. On a machine with twice as much work as cores, the tester's script still reached 526 MB, and 551 MB with no stall.
 Three heap profiles in such a flood had 160 to 220 MB live: 80 to 117 in filled rows, which also linger for late wants, and 45 to 100 in replies. Each row is allocated four times on its way.
 
+We then let only 8 MiB of large rows linger between two sweeps. The test's peak went from 615 and 541 MB to 442 and 497, still far over, so that was not kept. The replies and the garbage need a bound too.
+
 ## Cost
 The shard's small misses wait with them. They would need the same proof.
 

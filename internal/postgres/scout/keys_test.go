@@ -56,7 +56,11 @@ func TestAScoutReadsPastABacklogOfMoreKeysThanItLists(t *testing.T) {
 	shard := shardtest.StartWithTrips(t, pgtest.Options{})
 	before := shard.NextRecord()
 	for lot := range 3 {
-		shard.Exec(fmt.Sprintf("INSERT INTO trips SELECT %d + generate_series(1, 70000)", lot*70_000))
+		shard.Exec(fmt.Sprintf("INSERT INTO trips SELECT %d + generate_series(1, 35000)", lot*35_000))
+	}
+	// A whole segment of padding puts them all before recentLog, and is far cheaper to read than as many rows.
+	for range 2 {
+		shard.Exec("SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()")
 	}
 	end := shard.Flushed()
 	scout := ask(t, shard.Target(shard.Primary()), origin.ScoutRequest{Restart: origin.Restart{From: before, After: before}})
