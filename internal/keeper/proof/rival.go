@@ -111,7 +111,7 @@ const ApartProblem = "it has shown writes on another history since the primary w
 //  3. B starts as a standby. By its history it is A's replica.
 func (l *Ledger) mayHaveCommitted(i int) bool {
 	m := &l.members[i]
-	if m.Primary || m.Sent == 0 || l.Continuity.Verified(i) || !l.Leadership.heeded(i) || l.Durability.Quorum() {
+	if m.Primary || m.Sent == 0 || l.Continuity.Verified(i) || l.shard.Members[i].Out || l.Durability.Quorum() {
 		return false
 	}
 	primary := l.Leadership.Primary()

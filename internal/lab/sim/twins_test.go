@@ -105,17 +105,29 @@ func TestAQuorumRecoversFromATwinOnceItsReplicasRestart(t *testing.T) {
 // COMMIT PREPARED is the one way for a primary to acknowledge a write before the record has its history.
 func TestAPreparedCommitOutlastsATwinThatIsNamedFirst(t *testing.T) {
 	t.Parallel()
-	keepsPromises(t, Scenario{"prepared", watched, func(w *World) {
+	keepsPromises(t, preparedBesideATwin(false), 30)
+}
+
+func TestAPreparedCommitOutlastsAPromotionThatForksLaterAndIsNamedFirst(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, preparedBesideATwin(true), 40)
+}
+
+func preparedBesideATwin(lags bool) Scenario {
+	return Scenario{"prepared", watched, func(w *World) {
 		shard, _, successor, _ := w.firstShard()
 		w.pass(second)
 		w.stopEtcd(2 * second)
 		w.prepare(shard, 300*ms)
+		if lags {
+			w.After(30*ms, func() { w.separateMember(successor, 100*ms) })
+		}
 		w.pass(100 * ms)
 		w.failOverToTwins(second, 6*second)
 		w.pass(1500 * ms)
 		successor.Crash()
 		w.last(100*ms, func() { successor.RestartAsStandby(3 * second) }, "%s crashes, and stays a standby for long", successor.Name)
-	}}, 30)
+	}}
 }
 
 func TestATwinDoesNotPassForANamedPrimaryThatRestartsAsAStandby(t *testing.T) {
