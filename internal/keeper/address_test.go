@@ -79,3 +79,17 @@ func TestALoneMembersFillsNeedEitherNewConnectionsOrEtcd(t *testing.T) {
 		}
 	}
 }
+
+func TestALoneMembersSuccessorThatIsAdmittedByHandNeedsNoEtcd(t *testing.T) {
+	s := newLone(t)
+	s.etcdDown = true
+	s.samples[a].Started, s.samples[a].Booted = 9, 9
+	s.promote(a)
+	if s.pass(3 * time.Second); s.spends() {
+		t.Error("it spends while the old primary may be running")
+	}
+	s.samples[a].Interlock.Closed = false
+	if s.pass(3 * time.Second); !s.spends() {
+		t.Error("it does not spend")
+	}
+}

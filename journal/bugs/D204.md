@@ -16,7 +16,7 @@ a new connection that led there within 1 s, or else a read of the record within 
 To go by new connections alone would stop the fills when a password has changed or connections are used up. To go by the record alone would make a healthy shard depend on etcd.
 
 ## Cost
-On a lone member, fills begin 0.6 s later after the keeper or the server has started. They stop while both new connections and etcd fail.
+On a lone member, fills begin 0.6 s later after the keeper or the server has started. They stop while both new connections and etcd fail, or under `interlock: off` while new connections do. A promoted server gets none until it is named or [takes writes](Z302.md).
 
 ## Test
 `TestKeepersOnTwoServersBehindOneAddressNeverBothSpend` failed before. `TestALoneMembersFillsNeedEitherNewConnectionsOrEtcd` bounds the cost.

@@ -10,13 +10,17 @@ type Address struct {
 	Named, Read clock.Instant
 }
 
-// Address reports false if that server is a standby, or the record names another history.
+// Address reports false if that server is a standby, or is neither the one on record nor a successor that takes writes.
 func (l *Leadership) Address() (Address, bool) {
 	m := &l.members[0]
 	address := Address{Heard: m.firstHeard, Dialed: max(m.firstAsked, m.confirmedAt)}
 	if !l.record.Believed() {
 		return address, m.Primary
 	}
-	address.Named, address.Read = l.record.namedAt, l.record.readAt
-	return address, m.leads(l.record.History)
+	// A successor that takes writes unnamed is the same server, or was admitted by hand once the old one had stopped.
+	// Without the interlock it may be neither, so a read of the record then shows nothing.
+	if address.Named = l.record.namedAt; l.record.Seal != 0 {
+		address.Read = l.record.readAt
+	}
+	return address, m.leads(l.record.History) || m.Primary && !m.Interlock.Closed && m.History.Descends(l.record.History)
 }
