@@ -12,7 +12,7 @@ The test makes ten fills of an empty list with a bound of five, inserts 2,000 ro
 
 ## Fix
 
-A batch's first and last statements read the session's counts of rows. What is far over the bound becomes the table's debt. The guard pays that from half of its share, and leases none of the table's keys meanwhile.
+A batch's first and last statements read the session's counts of rows. What is far over the bound becomes the table's debt. The guard pays that from half of its share, and at first leased none of the table's keys meanwhile, which was [a bug](Z301.md).
 To take it all from the share at once would let one key stop the whole shard's misses.
 
 It is paid afterwards, so one second can still have more rows. A debt is cut off at 30 s, and ends with its keeper. Counting a wide table would cost every fill some work for each partition, so that is not done.

@@ -127,12 +127,12 @@ func (gd *Guard) grantQueued(now clock.Instant) {
 		}
 		// The bucket comes from the same catalog as the lease's plan, since a split may have changed it since the want.
 		bucket, err := table.Bucket(d.key)
-		if err != nil {
+		if err != nil || gd.debts.skips(table.Name, d) {
 			ls.drop(d)
 			continue
 		}
 		member, basis := gd.fillSource(now, d, table.Name)
-		if owes := gd.debts.has(table.Name); owes || member < 0 {
+		if owes := gd.awaitsPayment(table.Name, d.key); owes || member < 0 {
 			ls.settle(d, parked)
 			ls.parked = append(ls.parked, d)
 			if !owes && !gd.locked.has(table.Name) {
@@ -241,9 +241,7 @@ func (gd *Guard) Filled(now clock.Instant, id origin.LeaseID, fill origin.Fill) 
 		delete(ls.unanswered, g.member)
 		ls.recheck = gd.locked.note(now, table, g.member, fill) || ls.recheck
 	}
-	if fill.Unpaid > 0 {
-		gd.debts.add(table, g.permit.of, fill.Unpaid)
-	}
+	gd.noteCost(table, g)
 	if fill.Outcome != origin.Failed {
 		g.permit.end(now) // a failed query may still be on its way
 	}

@@ -70,7 +70,7 @@ type Fill struct {
 	Locked bool
 	// Obstacle says which other fills would fail on this member too, for now.
 	Obstacle Obstacle
-	// Unpaid is how many more permits it would have taken to pay for the rows that the member read, for this fill and others of its batch.
+	// Unpaid is how many more permits it would have taken to pay for the rows that the member read.
 	Unpaid int
 }
 

@@ -74,8 +74,8 @@ type bounds struct {
 	checkedAbsence bool
 	// excused says that the table has not been invalidated since the connection settled.
 	excused bool
-	// read is how many rows the lookups read.
-	read int
+	// counts has readSQL from before each lookup, and after the last.
+	counts []int
 }
 
 // run fills leases that share a plan, and calls each one's done. It returns what failed the batch as a whole.
@@ -123,8 +123,10 @@ func (c *conn) runTogether(l *lookup, jobs []job) error {
 	b, err := c.exchange(l, parameters, fills, &kept)
 	kept.Release()
 	var astray error
-	sent[0].owe(l.unpaid(len(sent), b.read))
 	for i, j := range sent {
+		if i+1 < len(b.counts) {
+			j.owe(l.unpaid(b.counts[i+1] - b.counts[i]))
+		}
 		fill := fills[i]
 		deniesRows := fill.Outcome == origin.Absent || fill.Outcome == origin.Found && l.plan.ReadsAsList()
 		switch {
@@ -209,7 +211,10 @@ func (c *conn) exchange(l *lookup, parameters [][][]byte, fills []origin.Fill, k
 		}
 		c.add(before, nil, nil, allBinary)
 		c.replanIfDue(l)
-		for _, values := range parameters {
+		for i, values := range parameters {
+			if i > 0 && l.countsRows() {
+				c.add(l.between, nil, nil, allBinary)
+			}
 			c.add(l.searchSQL(), values, l.formats, nil)
 		}
 		c.add(after, nil, nil, allBinary)
@@ -238,6 +243,8 @@ type results struct {
 	kept   *room.Room
 	// index is that of the statement which is being answered. The first lookup's is zero.
 	index int
+	// counting says that the count before that lookup comes first.
+	counting bool
 	// misfit is why the description of the lookup's result does not suit the plan, and hasRow says that its row has come.
 	misfit error
 	hasRow bool
@@ -247,6 +254,10 @@ type results struct {
 func (r *results) inLookup() bool { return 0 <= r.index && r.index < len(r.fills) }
 
 func (r *results) take(message pgproto3.BackendMessage) {
+	if r.counting {
+		r.takeCount(message)
+		return
+	}
 	switch message := message.(type) {
 	case *pgproto3.RowDescription:
 		if r.inLookup() {
@@ -271,6 +282,18 @@ func (r *results) take(message pgproto3.BackendMessage) {
 			r.fills[r.index] = r.list.end(r.fills[r.index], r.kept)
 		}
 		r.index, r.misfit, r.hasRow = r.index+1, errReply, false
+		r.counting = r.index > 0 && r.inLookup() && r.lookup.countsRows()
+	}
+}
+
+func (r *results) takeCount(message pgproto3.BackendMessage) {
+	switch message := message.(type) {
+	case *pgproto3.DataRow:
+		if len(message.Values) == 1 {
+			r.counts = append(r.counts, int(eightBytes(message.Values[0])))
+		}
+	case *pgproto3.CommandComplete:
+		r.counting = false
 	}
 }
 
@@ -305,14 +328,14 @@ func (r *results) takeBounds(values [][]byte) {
 	values, read := values[:len(values)-1], int(eightBytes(values[len(values)-1]))
 	switch {
 	case r.index == -1 && len(values) >= 4:
-		r.read -= read
+		r.counts = append(r.counts, read)
 		r.primary, r.lower = !isTrue(values[0]), lsn(values[1])
 		r.sameFields, r.otherLinks = isTrue(values[2]), isTrue(values[3])
 		if len(values) == 6 {
 			r.identity = identity{origin.ServerTime(eightBytes(values[4])), wal.Database(eightBytes(values[5]))}
 		}
 	case r.index >= len(r.fills) && len(values) == 9:
-		r.read += read
+		r.counts = append(r.counts, read)
 		restores, values := isTrue(values[0]), values[1:]
 		r.checkedAbsence = values[6] != nil
 		r.deadIndex, r.otherLinks = isTrue(values[6]), r.otherLinks || isTrue(values[7])

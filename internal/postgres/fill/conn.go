@@ -169,7 +169,7 @@ func (c *conn) lookup(plan string) (*lookup, error) {
 		if err := c.prepare(l.sql); err != nil {
 			return nil, err
 		}
-		if err := c.prepareMissing(l.before, cmp.Or(l.quickBefore, l.before), l.after); err != nil {
+		if err := c.prepareMissing(l.before, cmp.Or(l.quickBefore, l.before), cmp.Or(l.between, l.before), l.after); err != nil {
 			return nil, err
 		}
 	}

@@ -95,3 +95,17 @@ func (f *Filler) CallInVain(url string) {
 	}
 	m.sleeping = nil
 }
+
+// InOneBatch fills leases together, on a new connection.
+func InOneBatch(ctx context.Context, task postgres.Task, leases []origin.Lease) ([]origin.Fill, error) {
+	c, err := connect(ctx, task, leases[0].Member, Options{})
+	if err != nil {
+		return nil, err
+	}
+	defer c.close()
+	fills, jobs := make([]origin.Fill, len(leases)), make([]job, len(leases))
+	for i, lease := range leases {
+		jobs[i] = job{lease: lease, expires: clock.Never, done: func(fill origin.Fill) { fills[i] = fill }}
+	}
+	return fills, c.run(jobs)
+}

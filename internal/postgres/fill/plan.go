@@ -143,6 +143,8 @@ type lookup struct {
 	head, tail string
 	// before and after are a batch's first and last statements, with every check.
 	before, after string
+	// between parts two lookups, so that each key pays for its own rows.
+	between string
 	// memory is nil unless the session is the connection's own. Once that has caught up, quickBefore will do.
 	memory      *memory
 	quickBefore string
@@ -180,6 +182,9 @@ func compile(plan string, pooled bool) (*lookup, error) {
 		behind = p.otherLinksSQL()
 	}
 	l.before, l.after = l.firstSQL(behind+", "+identitySQL, pooled), l.lastSQL("true")
+	if l.countsRows() {
+		l.between = "SELECT " + l.readSQL()
+	}
 	if !pooled {
 		l.memory, l.quickBefore = new(memory), l.firstSQL("false", pooled)
 	}

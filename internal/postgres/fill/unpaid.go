@@ -14,7 +14,7 @@ func (l *lookup) readSQL() string {
 	if !l.plan.Partitioned {
 		tables = []uint32{l.plan.OID}
 	}
-	if l.plan.PrimaryKey == nil || l.wide() && !l.plan.Unpruned {
+	if !l.countsRows() {
 		return "0::bigint"
 	}
 	return `(SELECT coalesce(sum(pg_stat_get_xact_tuples_fetched(indexrelid) * 7 + pg_stat_get_xact_tuples_returned(indexrelid)
@@ -22,15 +22,17 @@ func (l *lookup) readSQL() string {
   FROM pg_index WHERE ` + among("indrelid", tables) + ")"
 }
 
-// unpaid returns the origin.Fill.Unpaid of a batch that read so many rows. The best plan too reads some more than it returns:
+func (l *lookup) countsRows() bool { return l.plan.PrimaryKey != nil && (!l.wide() || l.plan.Unpruned) }
+
+// unpaid returns the origin.Fill.Unpaid of a lookup that read so many rows. The best plan too reads some more than it returns:
 // to find a list's end, to break ties, and to be planned.
-func (l *lookup) unpaid(fills, read int) int {
+func (l *lookup) unpaid(read int) int {
 	const planning = 8
 	bound := max(1, l.plan.Limit, l.plan.MaxRows)
-	if read <= fills*(2*bound+planning) {
+	if read <= 2*bound+planning {
 		return 0
 	}
-	return max(0, keyspace.Permits(read)-fills*keyspace.Permits(bound))
+	return max(0, keyspace.Permits(read)-keyspace.Permits(bound))
 }
 
 // owe has the job's fill tell of unpaid permits, however it ends.

@@ -7,9 +7,12 @@ import (
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/postgres/fill"
 )
 
 func TestAListPaysForTheRowsThatItReadsWhateverItsIndexes(t *testing.T) {
@@ -42,7 +45,7 @@ func TestAListPaysForTheRowsThatItReadsWhateverItsIndexes(t *testing.T) {
 			f.exec(fmt.Sprintf(`DROP TABLE t; CREATE TABLE t (id int, rider int, at int NOT NULL, s int DEFAULT 0%s
 				ALTER TABLE t REPLICA IDENTITY FULL; %s; INSERT INTO t SELECT n, n, n FROM generate_series(1, %d) n; ANALYZE t`, layout, c.indexes, c.riders))
 			f.declare(c.table)
-			fill := func() (unpaid int) {
+			fillAll := func() (unpaid int) {
 				for range fills {
 					got := f.fill(f.lease(f.Primary(), "t:0"))
 					if unpaid += got.Unpaid; f.answer(got) != "[]" {
@@ -52,11 +55,11 @@ func TestAListPaysForTheRowsThatItReadsWhateverItsIndexes(t *testing.T) {
 				return unpaid
 			}
 			before := f.rowsRead()
-			if unpaid := fill(); unpaid != 0 {
+			if unpaid := fillAll(); unpaid != 0 {
 				t.Errorf("fills that read nothing owe %d permits", unpaid)
 			}
 			f.exec(fmt.Sprintf("INSERT INTO t SELECT n, %d, n FROM generate_series(20001, 22000) n", c.busyRider))
-			paid := fill() + 2*fills*keyspace.Permits(bound)
+			paid := fillAll() + 2*fills*keyspace.Permits(bound)
 			var broken error
 			if due := keyspace.Permits(f.rowsRead() - before); paid < due {
 				broken = fmt.Errorf("fills paid %d permits for rows that were worth %d", paid, due)
@@ -90,4 +93,34 @@ func TestAListOverAllPartitionsIsFilledThoughPlanningOutlastsItsPermit(t *testin
 	})
 	lease.Void = origin.ServerTime(time.Now().UnixMicro())
 	f.expectFailure(lease, "the permit ended")
+}
+
+func TestEachKeyOfABatchPaysForItsOwnRows(t *testing.T) {
+	eachRoute(t, func(t *testing.T, route func(*pgshard.Member) string) {
+		f := startWith(t, 0, `CREATE TABLE t (id int PRIMARY KEY, rider int, s int DEFAULT 0); ALTER TABLE t REPLICA IDENTITY FULL;
+			CREATE INDEX ON t (rider) WHERE s <> 9; INSERT INTO t SELECT n, greatest(n, 2000) FROM generate_series(1, 20000) n; ANALYZE t`,
+			config.Table{By: byRider, MaxRows: 5, Where: config.Where{"s": {Values: []string{"1", "2"}}}})
+		var leases []origin.Lease
+		for _, key := range []string{"t:1", "t:2000", "t:3000", "t:2000"} {
+			lease := f.lease(f.Primary(), key)
+			lease.Member = route(f.Primary())
+			leases = append(leases, lease)
+		}
+		var fills []origin.Fill
+		ended := make(chan error, 1)
+		go onLoop(t)(func(task postgres.Task) {
+			var err error
+			fills, err = fill.InOneBatch(t.Context(), task, leases)
+			ended <- err
+		})
+		if err := <-ended; err != nil {
+			t.Fatal(err)
+		}
+		for i, got := range fills {
+			due := i % 2 * (keyspace.Permits(2000) - keyspace.Permits(5))
+			if f.answer(got) != "[]" || got.Unpaid < due || got.Unpaid > due+due/100 {
+				t.Errorf("%s got %s and owes %d permits, want %d", leases[i].Key, f.answer(got), got.Unpaid, due)
+			}
+		}
+	})
 }
