@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/postgres/doctor"
@@ -40,9 +41,8 @@ type loginRefusal struct {
 func (n *node) tryLogins(ctx context.Context) {
 	accepted := map[keyspace.Shard]bool{}
 	for n.config.Load().Etcd != nil && !n.active(n.cluster.View().Map) {
-		// The file's URLs are those in force once a roll has ended.
 		cfg := n.config.Load()
-		spec := cfg.Spec.Following(n.cluster.View().Spec)
+		spec := afterRoll(cfg.Spec, n.cluster.View().Spec)
 		var shards []keyspace.Shard
 		for shard := range keyspace.Shard(len(spec.Shards)) {
 			if !accepted[shard] {
@@ -62,6 +62,19 @@ func (n *node) tryLogins(ctx context.Context) {
 		case <-time.After(loginRetry):
 		}
 	}
+}
+
+// afterRoll returns what is in force once a roll has ended: the file's URLs, with the cluster's marks on them.
+func afterRoll(file, current config.Spec) config.Spec {
+	spec := file.Following(current)
+	for i := range min(len(spec.Shards), len(current.Shards)) {
+		members := slices.Clone(spec.Shards[i].Members)
+		for j, own := range members {
+			members[j].Out = own.Out || slices.ContainsFunc(current.Shards[i].Members, func(m config.Member) bool { return m.Out && m.URL == own.URL })
+		}
+		spec.Shards[i].Members = members
+	}
+	return spec
 }
 
 func (l *login) note(shards []keyspace.Shard, logins []doctor.Login) {

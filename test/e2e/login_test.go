@@ -96,3 +96,14 @@ func TestANodeThatCouldNotTakeOverFromTheOthersIsNotReady(t *testing.T) {
 		})
 	}
 }
+
+func TestAMemberThatIsMarkedOutKeepsNoNodeFromJoining(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, async)
+	s := c.shards[0]
+	replica := s.Members[len(s.Members)-1]
+	c.command("member", "out", "0", replica.Name)
+	check(t, os.WriteFile(filepath.Join(replica.DataDir, "pg_hba.conf"), []byte("host all,replication freshet all reject\nhost all all all trust\n"), 0o600))
+	pgtest.Exec(t, replica, "SELECT pg_reload_conf()")
+	eventually(t, c.newNode("late").ready)
+}
