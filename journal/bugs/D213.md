@@ -20,3 +20,6 @@ One frame for each table on each connection, and again after a change of types.
 
 ## Test
 `TestARowOfATableThatThisProcessNeverReadGetsNoOtherTablesTypes`.
+
+## Still open
+The row of a store that was never read. `TestBareBytesOfAnUnreadStoreGetNoLookalikesTypes` is expected to fail.

@@ -20,3 +20,6 @@ Such a node takes 8 s longer to stop.
 
 ## Test
 `TestANodeThatHasLeftStillAnswersAStockClientWithAnOldMap`.
+
+## Still open
+The idle client. `TestAClientThatIsIdleWhileANodeStopsFailsNoRead`, in `test/clients`, is expected to fail with go-redis's defaults.

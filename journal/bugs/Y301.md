@@ -17,3 +17,7 @@ Those sessions' tokens always have a note.
 
 ## Test
 `TestAReadBesideTheRolloutAlsoKeepsItsSessionOffTheReplicas`.
+
+## Still open
+A client with no `Rollout` leaves no note. If it makes the write and then reads, the token empties, and another process's query may go to a replica within `MaxLag`. No fix was tried beyond the one rejected above.
+`TestAQueryShowsAWriteThatOnlyAClientWithNoRolloutMadeAndRead` is expected to fail. It checks `NeedsPrimary`, and has no late replica.

@@ -16,3 +16,6 @@ Beside a long statement, a session's first query waits for up to 3 s.
 
 ## Test
 `TestASessionLeavesFreshetBesideALongStatement`.
+
+## Still open
+The refused fallback. `TestASessionFallsBackBesideALongStatement` is expected to fail. Its primary is real, and a fake node refuses the read.

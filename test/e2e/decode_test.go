@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/jackc/pgx/v5/pgtype"
 )
 
@@ -100,4 +101,14 @@ func TestARowOfATableThatThisProcessNeverReadGetsNoOtherTablesTypes(t *testing.T
 	other := freshet.Row(`{"id":1,"seal":"done","motto":"ZG9uZQ=="}`)
 	check(t, misfit[struct{ Seal []byte }](other, "bare copy"))
 	check(t, misfit[struct{ Motto string }](other, "bare copy"))
+}
+
+func TestBareBytesOfAnUnreadStoreGetNoLookalikesTypes(t *testing.T) {
+	t.Parallel()
+	// Known types are the whole process's, so no other test may have a column of this name.
+	c := deploy(t, solo.with(`CREATE TABLE trips (id bigint PRIMARY KEY, lookalike bytea); INSERT INTO trips VALUES (1, '')`, "trips"))
+	c.follows("trips:1", `{"id":1,"lookalike":""}`)
+	// In the other store the column is text.
+	got, err := freshet.Decode[struct{ Lookalike []byte }](freshet.Row(`{"id":1,"lookalike":"done"}`), nil)
+	knownbug.Expect(t, "D213", complain(err != nil || string(got.Lookalike) == "done", "the text done came out as %v", got))
 }

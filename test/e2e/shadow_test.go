@@ -15,6 +15,7 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/freshettest"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/model/token"
@@ -305,4 +306,66 @@ func TestASessionStaysOnItsQueryWhileThatShowsWhatTheQuorumLacks(t *testing.T) {
 		read(moved)
 		return complain(moved.Stats().FromFreshet > 0, "the session has not moved: %v", moved.Stats())
 	})
+}
+
+func TestASessionFallsBackBesideALongStatement(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, quorum.with(busySchema, busyTables))
+	s := c.shards[0]
+	app, session := applicationOn(t, s.Primary()), c.client.NewSession()
+	eventually(t, func() error {
+		s.exec("UPDATE trips SET rev = rev + 1 WHERE id = 1")
+		_, err := session.Get(t.Context(), "trips:1:1")
+		return errors.Join(err, complain(len(token.Seen(session.Token())) > 0, "the session has seen no change"))
+	})
+	refusing := freshettest.New(t)
+	refusing.Fail("trips:1:1", freshet.ErrRefused)
+	fallBack := func() error {
+		resumed, err := refusing.Client.ResumeSession(session.Token())
+		check(t, err)
+		_, err = rollout.Get(freshet.WithSession(t.Context(), resumed), app.process(t, refusing.Client, rollout.Options{Share: 1}), "trips:1:1", app.row(busyRow))
+		return err
+	}
+	eventually(t, fallBack)
+
+	batch := pgtest.Connect(t, s.Primary().DSN).PgConn()
+	batch.Exec(t.Context(), "UPDATE trips SET rev = 2 WHERE id = 3; DO 'BEGIN LOOP END LOOP; END'")
+	defer s.exec("SELECT pg_terminate_backend($1)", batch.PID())
+	s.await(s.Primary(), fmt.Sprintf("SELECT backend_xid IS NOT NULL FROM pg_stat_activity WHERE pid = %d", batch.PID()))
+	err := fallBack()
+	if err != nil && !strings.Contains(err.Error(), "to show what the session saw") {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "long-statement", err)
+}
+
+func TestAQueryShowsAWriteThatOnlyAClientWithNoRolloutMadeAndRead(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, solo.with(busySchema, busyTables))
+	app, session := applicationOn(t, c.shards[0].Primary()), c.client.NewSession()
+	elsewhere := freshettest.New(t).Client
+	reads := app.process(t, elsewhere, rollout.Options{MaxLag: time.Hour})
+	needsPrimary := func() (needs bool) {
+		resumed, err := elsewhere.ResumeSession(session.Token())
+		check(t, err)
+		eventually(t, func() error {
+			_, err := rollout.Get(freshet.WithSession(t.Context(), resumed), reads, "trips:1:1", func(ctx context.Context) (*busyTrip, error) {
+				needs = rollout.NeedsPrimary(ctx)
+				return app.row(busyRow)(ctx)
+			})
+			return err
+		})
+		return needs
+	}
+	c.shards[0].exec("UPDATE trips SET rev = rev + 1 WHERE id = 1")
+	var written string
+	check(t, app.QueryRow(t.Context(), "SELECT freshet.token('trips:1:1')").Scan(&written))
+	check(t, session.Add(written))
+	check(t, complain(needsPrimary(), "the write's own token leads to a replica"))
+
+	eventually(t, func() error {
+		_, err := session.Get(t.Context(), "trips:1:1")
+		return errors.Join(err, complain(session.Token() == "", "the token is still %q", session.Token()))
+	})
+	knownbug.Expect(t, "Y301", complain(needsPrimary(), "within MaxLag of the write, the query may go to a replica"))
 }
