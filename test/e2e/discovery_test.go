@@ -16,11 +16,13 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/sandbox/relay"
@@ -363,4 +365,36 @@ func TestALeaderIsListedOnceAllKnownServersAreSilent(t *testing.T) {
 		c.writeOnceAdmitted(s.Members[2].DSN, 1)
 		c.follows("trips:1", tripRow(1, 1))
 	})
+}
+
+func TestAPrimaryThatReturnsAtANewAddressIsServedWithNoCommand(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, async)
+	s, p, oldAddress := c.shards[0], c.scriptPatroni(1), new(relay.Valve)
+	before := slices.Clone(s.listed)
+	before[0].url = c.divert(before[0].url, map[string]*relay.Valve{c.nodes[0].name: oldAddress})
+	p.tellAll(before...)
+	c.launch()
+	c.awaitFresh()
+	c.awaitSealed()
+	oldAddress.Shut()
+	s.Primary().Kill()
+	s.promoteAgain(s.Primary())
+	p.tellAll(s.listed...)
+	c.awaitStatus(func(status admin.Status) error {
+		found := slices.ContainsFunc(status.Shards[0].Members, func(m admin.MemberStatus) bool { return m.Name == s.listed[0].name && m.Role != admin.Unreachable })
+		return complain(found && len(status.Shards[0].Members) == 4, "the members are %+v", status.Shards[0].Members)
+	})
+	var refusal error
+	for end := time.Now().Add(5 * bound); time.Now().Before(end); {
+		if refusal = c.firstRefusal("trips:1", tripRow(1, 0)); refusal == nil {
+			break
+		}
+	}
+	eventually(t, func() error {
+		_, err := c.attempt(c.nodes[0], "promoted", "0", s.listed[0].name)
+		return err
+	})
+	c.follows("trips:1", tripRow(1, 0))
+	knownbug.Expect(t, "J201", knownbug.ByChance(refusal))
 }
