@@ -380,6 +380,7 @@ func TestAPrimaryThatReturnsAtANewAddressIsServedWithNoCommand(t *testing.T) {
 	oldAddress.Shut()
 	s.Primary().Kill()
 	s.promoteAgain(s.Primary())
+	c.command("promoted", "0", s.listed[0].name) // as Patroni's callback does, before the address is known
 	p.tellAll(s.listed...)
 	c.awaitStatus(func(status admin.Status) error {
 		found := slices.ContainsFunc(status.Shards[0].Members, func(m admin.MemberStatus) bool { return m.Name == s.listed[0].name && m.Role != admin.Unreachable })

@@ -29,7 +29,7 @@ func TestOddTokensPoisonNothing(t *testing.T) {
 				"f1.0.1.1.FFFFFFFFFFFFFFFF", "f1.0.1.1.7fffffff00000000", // positions that no log will reach
 				"f1.0.1.4000000000.10", "f1.0.4000000000.1.10", "f1.4000.9.1.10", // no such timeline, epoch or shard
 				"f1.0.1.1.FFFFFFFF00.bm9wZTox",                                                                // the key nope:1
-				"f1.0.100001.3000000000.FFFFFFFF00", "f1.0.100009.3000000000.10", "f1.0.100001.3000000001.10", // no such run
+				"f1.0.100001.3000000000.FFFFFFFF00", "f1.0.100009.3000000000.10", // no such run
 				strings.Repeat("f1.0.1.1.FFFFFFFF00,", 1500),
 			} {
 				// The answer is right, and so is the one to the token that came with it.
@@ -41,6 +41,10 @@ func TestOddTokensPoisonNothing(t *testing.T) {
 					}
 					next = reply[1]
 				}
+			}
+			// Nothing shows that a write of an unknown run has survived. The session goes on with the empty token, as above.
+			if reply, err := c.fcall(n, "trips:100", "f1.0.100001.3000000001.10"); !isReply(err, "LOST") || !strings.Contains(err.Error(), "token= ") {
+				t.Errorf("a write of an unknown run: got %q (%v)", reply, err)
 			}
 			for _, token := range []string{
 				"nonsense", "f2.0.1.1.10", "f1.0.1.1", "f1.-1.1.1.10", "f1.0.1.1.10.!", "\x00\r\n",
