@@ -102,7 +102,8 @@ func (s *Shard) adoptIncarnation(now clock.Instant, report *protocol.Report) boo
 		// An older history: a member was promoted by mistake, and then marked out. That is certain once
 		// every member has answered since the node heard of its own history, and none has it.
 		// A promoted member that awaits its naming has no say in that, so no keeper may still be hearing from it as the primary either.
-		if report.Unanimous <= max(s.historyAt, ours.Seen.Add(rehearTime)) {
+		// Nor has a replica for which the record speaks, so the other keeper gets as long to hear the one that showed the history.
+		if report.Unanimous <= max(s.historyAt, ours.Seen).Add(rehearTime) {
 			return false
 		}
 		s.goBack(now, report)
