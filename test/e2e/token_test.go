@@ -28,7 +28,7 @@ func TestOddTokensPoisonNothing(t *testing.T) {
 				"", ",,,", "f1.0.0.0.0", "f1.0.1.1.1",
 				"f1.0.1.1.FFFFFFFFFFFFFFFF", "f1.0.1.1.7fffffff00000000", // positions that no log will reach
 				"f1.0.1.4000000000.10", "f1.0.4000000000.1.10", "f1.4000.9.1.10", // no such timeline, epoch or shard
-				"f1.0.1.1.FFFFFFFF00.bm9wZTox",                                                                // the key nope:1
+				"f1.0.1.1.FFFFFFFF00.bm9wZTox",                                   // the key nope:1
 				"f1.0.100001.3000000000.FFFFFFFF00", "f1.0.100009.3000000000.10", // no such run
 				strings.Repeat("f1.0.1.1.FFFFFFFF00,", 1500),
 			} {
