@@ -11,8 +11,7 @@ import (
 // its report hold for all of it.
 type Scouted struct {
 	From, To wal.LSN
-	// Commits lie in the connection's buffer, as a Feed's do.
-	Commits []origin.Commit `codec:"borrowed"`
+	Commits  []origin.Commit
 	// Horizon is an instant before which every acknowledged write lies at or below To.
 	Horizon clock.Instant
 }
