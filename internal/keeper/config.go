@@ -39,6 +39,8 @@ type Config struct {
 	// changed without its knowing. It then spends only with the lock of every member. Contested says that
 	// some other node may be in that state, and this one then needs the lock of every member that answers.
 	Adrift, Contested bool
+	// Sole says that the node has no etcd, so that the shard can have no other keeper.
+	Sole bool
 }
 
 func (c *Config) forProber() prober.Config {
@@ -52,6 +54,6 @@ func (c *Config) forStream() stream.Config {
 func (c *Config) forGuard() guard.Config {
 	return guard.Config{
 		Shard: c.Shard, Spec: c.Spec, Rank: c.Rank, Nodes: c.Nodes, FormerLists: c.FormerLists,
-		Trial: c.Trial, Superseded: c.Superseded, Outgoing: c.Outgoing, Adrift: c.Adrift, Contested: c.Contested,
+		Trial: c.Trial, Superseded: c.Superseded, Outgoing: c.Outgoing, Adrift: c.Adrift, Contested: c.Contested, Sole: c.Sole,
 	}
 }

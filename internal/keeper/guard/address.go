@@ -26,5 +26,8 @@ func (gd *Guard) rightBehindAddress(now clock.Instant, held lock) (_ lock, byRec
 	dialed := address.Dialed.Add(DialTerm)
 	// A keeper on the former server may go by its last dial for longer than Handover allows for.
 	since := max(held.since, address.Named, address.Heard.Add(DialTerm-LockTerm))
+	if gd.config.Sole {
+		since = held.since
+	}
 	return lock{since, min(held.until, max(dialed, address.Read.Add(LockTerm)))}, address.Named != 0 && dialed.Sub(now) < lockRetry
 }

@@ -34,7 +34,7 @@ type Config struct {
 	Rank, Nodes int
 	FormerLists [][]string
 
-	Trial, Superseded, Outgoing, Adrift, Contested bool
+	Trial, Superseded, Outgoing, Adrift, Contested, Sole bool
 }
 
 // otherRules reports whether some keeper may do without a lock that this one needs. An outgoing keeper's own list is a former one.
