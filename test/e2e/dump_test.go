@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgbin"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -66,4 +67,15 @@ func TestADumpThatIsRestoredOverTheDatabaseIsReported(t *testing.T) {
 			c.reads(c.resume(kept).Get, "trips:2", tripRow(2, 1))
 		}
 	})
+}
+
+func TestARestoreOfOneTableIsReported(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, solo)
+	s := c.shards[0]
+	s.exec("CREATE TABLE dumped (LIKE trips INCLUDING ALL); INSERT INTO dumped TABLE trips")
+	loser := c.tokenOf(s.Primary(), 1, 1)
+	s.exec("DROP TABLE trips; CREATE TABLE trips (LIKE dumped INCLUDING ALL); INSERT INTO trips TABLE dumped")
+	c.follows("trips:1", tripRow(1, 0))
+	knownbug.Expect(t, "U305", c.untold(c.resume(loser), "trips:1"))
 }
