@@ -55,7 +55,7 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 		cfg := keeper.Config{Shard: shard, Spec: spec, Rank: rank, Trial: trial, Nodes: len(view.Map.Nodes), Memory: &ks.memory}
 		cfg.Zones, cfg.Superseded = view.Map.KeeperZones(shard, n.id), ks.outdated
 		cfg.Record, cfg.FormerLists = view.Records[shard], view.FormerLists[shard]
-		cfg.Sole = len(n.config.Load().Etcd.Endpoints) == 0
+		cfg.Sole = n.config.Load().Etcd == nil
 		beCautious(&cfg, view)
 		r := before[shard]
 		switch {

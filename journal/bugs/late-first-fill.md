@@ -11,6 +11,7 @@ Since [D204](D204.md), a new guard behind one address waits 0.6 s longer, for a 
 
 ## Fix
 A node without etcd has no other keeper, and does not wait for one.
+The first attempt read the endpoints of a missing `etcd` section, and crashed such a node. CI found that.
 
 ## Cost
 None. A new cluster's first misses still wait.
