@@ -55,6 +55,9 @@ func (f *Filler) enqueue(j job) error {
 	if err := m.admit(j.lease.Plan); err != nil {
 		return err
 	}
+	if m.troubles[j.lease.Plan] != nil {
+		j = f.asTrial(m, j)
+	}
 	switch {
 	case len(m.queue) >= maxQueue:
 		return errQueueFull

@@ -70,6 +70,18 @@ func (f *Filler) noteBatch(m *member, plan string, err error) {
 	failAll(turnedAway, obstructed{err, origin.TableFails})
 }
 
+// asTrial has a job's success end its table's trouble before anyone hears of it. Its batch ends only later.
+func (f *Filler) asTrial(m *member, j job) job {
+	done := j.done
+	j.done = func(fill origin.Fill) {
+		if fill.Outcome != origin.Failed {
+			f.noteBatch(m, j.lease.Plan, nil)
+		}
+		done(fill)
+	}
+	return j
+}
+
 // admit returns why a lease of a plan is not to be tried now, or nil.
 func (m *member) admit(plan string) error {
 	if b := m.troubles[plan]; b != nil {
