@@ -35,10 +35,10 @@ Nothing was added to a write. These are medians of 15, in one run each on Postgr
 
 `TestRandomMigrations` mixes up to three sessions' statements by a seed, and then checks the rule. `-migration-seeds` tries more than its four seeds.
 With the fix of [Q201](bugs/Q201.md), [Q203](bugs/Q203.md), [Q205](bugs/Q205.md) or [O203](bugs/O203.md) taken out, 3, 3, 2 and 2 of the four failed.
-Its first version missed the last two, since changes that were drawn evenly seldom met. A run of 48 seeds found [a new bug](bugs/overtaken-publish.md).
+Later rounds rename, detach, and migrate as a mover. At first they missed [unread-rewrite](bugs/unread-rewrite.md), since a table that one round left unchecked stayed so. Each round now begins with all of them checked.
+Its first version missed Q205 and O203, since changes that were drawn evenly seldom met. A run of 48 seeds found [a new bug](bugs/overtaken-publish.md).
 
 ## Left
 
 - `DROP TRIGGER` is not undone, and nodes refuse the table.
 - A table of over 256 MB, or a migration above read committed, leaves rows unread, with a warning. Reads that find no row are then refused.
-- Under `freshet.mover`, which any writer may set, a migration's rows are not read.

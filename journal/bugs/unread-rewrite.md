@@ -1,4 +1,4 @@
-# unread-rewrite: Two migrations change rows' buckets unchecked
+# unread-rewrite: Two migrations changed rows' buckets unchecked
 
 ## Found by
 A model, by reading the set-up's SQL. The test then showed it.
@@ -9,8 +9,15 @@ After `SET EXPRESSION` and `DROP EXPRESSION` on a generated routing column, or `
 ## Cause
 `SET EXPRESSION` rewrites rows and leaves the triggers, so `freshet.guard` finds nothing untested. For a mover, `freshet.refuse_strays` reads nothing, since a move's copies look like strays.
 
-## Why it is open
-No fix was tried. The first needs rewrites to be noticed. For the second, to mark the table as unread would refuse reads whenever a mover attaches its copies.
+## Fix
+- A table's stamp names the expression of its routing column, so a new one has the rows read.
+- A mover's migration, set-up and `freshet.confine()` read rows as anyone's do. Another shard's row does not fail them, since it may be a move's, but leaves the table unchecked.
+  Three cases are still believed: a shard that owns no bucket, a set-up that finds rows in released buckets, and a partition with no row in the shard's buckets, all of which the mover could as well have inserted.
+
+To go by the table's file would have had it read after each `VACUUM FULL`, and would miss a virtual column.
+
+## Cost
+`DROP EXPRESSION` on a routing column reads the table too. If a mover retypes a routing column, or adds a table, beside a move's rows, that table's absent keys are refused until `freshet.confine()` after the move.
 
 ## Test
-`TestAMigrationThatChangesRowsBucketsHasThemRead`, which is expected to fail.
+`TestANewExpressionForARoutingColumnHasTheRowsRead`, `TestAMoversMigrationVouchesForNoRowOfAnotherShard`, `TestAMoverAttachesOnlyCopiesUnremarked` and `TestRandomMigrations` fail without the fix.

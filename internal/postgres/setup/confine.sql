@@ -32,7 +32,7 @@ DECLARE
   route text := format('t.%I', k.names[k.route]);
   stray record;
 BEGIN
-  IF freshet.is_mover() OR bit_count(home) = length(home) THEN
+  IF bit_count(home) = length(home) THEN
     RETURN;
   END IF;
   SELECT (answer::text[])[1] AS value, (answer::text[])[2]::integer AS bucket INTO stray FROM freshet.ask_owners(part, format(
@@ -51,6 +51,35 @@ BEGIN
 END
 $$;
 
+-- Whether a table, or a part of it, has no row that would be reported as absent. Only a mover gets false rather than an error,
+-- since such rows may be a move's. On a shard with no bucket, they all are.
+CREATE OR REPLACE FUNCTION freshet.has_no_strays(k freshet.keys, part regclass, home varbit) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT freshet.is_mover() OR bit_count(freshet.owned_buckets()) > 0 THEN
+    PERFORM freshet.refuse_strays(k, part, home);
+  END IF;
+  RETURN true;
+EXCEPTION WHEN SQLSTATE 'FR003' THEN
+  IF NOT freshet.is_mover() THEN
+    RAISE;
+  END IF;
+  RETURN false;
+END
+$$;
+
+CREATE OR REPLACE FUNCTION freshet.warn_of_strays(k freshet.keys) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RAISE WARNING '% has rows outside this shard''s open buckets, so reads that find none there will be refused; finish the move, delete what it has left, and run CALL freshet.confine()',
+    k.relation::regclass;
+END
+$$;
+
+-- Whether a partition brings only rows that this session could have inserted as a mover.
+CREATE OR REPLACE FUNCTION freshet.is_copy(k freshet.keys, part regclass) RETURNS boolean LANGUAGE sql
+  RETURN CASE WHEN freshet.is_mover() AND freshet.route_expression(part) = '' THEN freshet.has_no_strays(k, part, ~freshet.owned_buckets()) ELSE false END;
+
 -- Brings the triggers up to date, in a migration's transaction. It reads what has just got them, as for a constraint.
 CREATE OR REPLACE FUNCTION freshet.mend(among oid[], at_once boolean) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
@@ -67,7 +96,7 @@ BEGIN
     RETURN;
   END IF;
   -- A command names the table that it renames, and has locked the partition that it detaches.
-  PERFORM freshet.unguard(ARRAY(SELECT part FROM freshet.surplus() part, coalesce(pg_partition_root(part)::oid, part) root
+  PERFORM freshet.dismiss(ARRAY(SELECT part FROM freshet.surplus() part, coalesce(pg_partition_root(part)::oid, part) root
     WHERE root = ANY (among) OR root IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock')
       OR among IS NULL AND freshet.lock_if_free(root)));
   FOR k IN SELECT * FROM freshet.tables_to_guard() g WHERE among IS NULL OR ARRAY[relation, pg_partition_root(relation)] && among LOOP
@@ -87,11 +116,13 @@ BEGIN
     CONTINUE WHEN filled = '{}';
     IF freshet.wants_buckets(k) AND freshet.checks_rows() AND NOT freshet.keeps_snapshot()
         AND (k.relation <> ALL (untested) OR (SELECT sum(pg_relation_size(part)) FROM unnest(filled) part) <= most_read) THEN
-      PERFORM freshet.refuse_strays(k, part, freshet.open_buckets()) FROM unnest(filled) part;
+      CONTINUE WHEN (SELECT bool_and(CASE WHEN k.relation <> ALL (untested) AND freshet.is_copy(k, part) THEN true
+        ELSE freshet.has_no_strays(k, part, freshet.open_buckets()) END) FROM unnest(filled) part);
+      PERFORM freshet.warn_of_strays(k);
     ELSE
-      PERFORM freshet.mark(prefix, false) FROM freshet.keys WHERE relation IN (SELECT freshet.tree(k.relation));
       RAISE WARNING 'Freshet has not read the rows of %, and will refuse reads that find none there; after the commit, run CALL freshet.confine()', k.relation::regclass;
     END IF;
+    PERFORM freshet.mark(prefix, false) FROM freshet.keys WHERE relation IN (SELECT freshet.tree(k.relation));
   END LOOP;
 END
 $$;
@@ -111,7 +142,7 @@ BEGIN
     PERFORM freshet.guard(k, true, false) WHERE freshet.holds_writes();
     surplus := ARRAY(SELECT freshet.surplus());
     PERFORM freshet.lock_briefly(surplus, 'ACCESS EXCLUSIVE') WHERE surplus <> '{}';
-    PERFORM freshet.unguard(surplus);
+    PERFORM freshet.dismiss(surplus);
   END IF;
   FOR k IN SELECT * FROM freshet.tables_to_guard() g WHERE g.prefix = install.prefix LOOP
     IF freshet.guard(k, true, false) <> '{}' THEN
@@ -127,16 +158,12 @@ CREATE OR REPLACE FUNCTION freshet.tested_state(prefix text) RETURNS text[] LANG
     FROM freshet.keys k WHERE k.prefix = tested_state.prefix);
 
 -- Reads the tables that have the triggers but are not yet confined, and marks them. It blocks no writer.
-CREATE OR REPLACE PROCEDURE freshet.confine()
+CREATE OR REPLACE PROCEDURE freshet.confine_to(home varbit)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
   unread record;
   k      freshet.keys;
 BEGIN
-  IF freshet.keeps_snapshot() THEN
-    RAISE 'call freshet.confine after BEGIN ISOLATION LEVEL READ COMMITTED' USING ERRCODE = 'invalid_transaction_state';
-  END IF;
-  LOCK freshet.released IN EXCLUSIVE MODE; -- as in freshet.begin_move
   FOR unread IN SELECT c, freshet.tested_state(prefix) AS state FROM freshet.keys c
       WHERE freshet.wants_buckets(c) AND (prefix || ':confined' <> ALL ((SELECT prefixes FROM freshet.shard)::text[]) OR freshet.relabelled(c))
       ORDER BY freshet.lookups() ? prefix LOOP
@@ -153,7 +180,10 @@ BEGIN
     ELSE
       -- A writer that began under another routing may yet commit.
       PERFORM freshet.await_writers(ARRAY(SELECT freshet.tree(k.relation)), clock_timestamp() + interval '60 s');
-      PERFORM freshet.refuse_strays(k, k.relation, freshet.owned_buckets());
+      IF NOT freshet.has_no_strays(k, k.relation, home) THEN
+        PERFORM freshet.warn_of_strays(k);
+        CONTINUE;
+      END IF;
     END IF;
     PERFORM freshet.mark(k.prefix, true), freshet.note_labels(k);
     IF freshet.tested_state(k.prefix) IS DISTINCT FROM unread.state THEN
@@ -163,13 +193,29 @@ BEGIN
 END
 $$;
 
+CREATE OR REPLACE PROCEDURE freshet.confine()
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF freshet.keeps_snapshot() THEN
+    RAISE 'call freshet.confine after BEGIN ISOLATION LEVEL READ COMMITTED' USING ERRCODE = 'invalid_transaction_state';
+  END IF;
+  LOCK freshet.released IN EXCLUSIVE MODE; -- as in freshet.begin_move
+  CALL freshet.confine_to(freshet.owned_buckets());
+END
+$$;
+
 -- The set-up's last step. Until then, nodes take a shard of an earlier format for one with no interlock.
 CREATE OR REPLACE PROCEDURE freshet.finish_setup(format integer)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   unused regprocedure;
+  home   varbit;
 BEGIN
-  CALL freshet.confine();
+  LOCK freshet.released IN EXCLUSIVE MODE; -- as in freshet.begin_move
+  -- A mover's set-up keeps what the shard has released.
+  SELECT string_agg(((owned OR freshet.is_mover()) AND bucket IS NOT NULL)::integer::text, '' ORDER BY b)::varbit INTO home
+  FROM freshet.shard, generate_series(0, buckets - 1) b LEFT JOIN freshet.ownership ON bucket = b;
+  CALL freshet.confine_to(home);
   UPDATE freshet.shard s SET format = finish_setup.format WHERE s.format < finish_setup.format;
   SET LOCAL freshet.mending = on;
   FOR unused IN SELECT oid FROM pg_proc p WHERE pronamespace = 'freshet'::regnamespace AND proname ~ '^(passes|spells)_'
@@ -196,7 +242,7 @@ BEGIN
     PERFORM freshet.require_buckets(k);
     CONTINUE WHEN freshet.lookups() ? k.prefix AND k.prefix NOT IN (SELECT prefix FROM freshet.tables_to_guard());
     IF freshet.wants_buckets(k) AND NOT freshet.confined(k.relation) THEN
-      PERFORM freshet.refuse_strays(k, k.relation, freshet.owned_buckets());
+      PERFORM freshet.refuse_strays(k, k.relation, freshet.owned_buckets()) WHERE NOT freshet.is_mover();
     END IF;
   END LOOP;
   -- Format 4 left no stamps. Its word is taken, except for partitions that could have been detached unseen.

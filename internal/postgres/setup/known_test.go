@@ -32,38 +32,6 @@ func brokenIf(showed bool, how string) error {
 	return nil
 }
 
-func TestARenamedTableTakesNoWriteInAReleasedBucket(t *testing.T) {
-	t.Parallel()
-	from, to := start(t, specOf(2), 0), start(t, specOf(2), 1)
-	take := release(t, from, "{0}")
-	err := refusal(t, from, "ALTER TABLE trips RENAME TO rides; INSERT INTO rides VALUES (0)", "FR003")
-	pgtest.Exec(t, to, take)
-	expect(t, to, "SELECT count(*) FROM trips", "0")
-	knownbug.Expect(t, "renamed-in-a-move", brokenIf(err == nil, "a write was acknowledged that the bucket's owner lacks"))
-}
-
-func TestAMigrationThatChangesRowsBucketsHasThemRead(t *testing.T) {
-	t.Parallel()
-	for name, c := range map[string]struct {
-		since            int
-		table, migration string
-	}{
-		"a new expression": {17, "CREATE TABLE trips (n bigint, id bigint GENERATED ALWAYS AS (n) STORED PRIMARY KEY)",
-			"ALTER TABLE trips ALTER id SET EXPRESSION AS (n + 1); ALTER TABLE trips ALTER id DROP EXPRESSION"},
-		"as a mover": {16, tripsSQL, asMover + "ALTER TABLE trips ALTER id TYPE bigint USING id + 1"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			m := startWithSchema(t, specOf(2), c.table+"; INSERT INTO trips VALUES (0)")
-			if pgtest.Value[int](t, m, "SELECT current_setting('server_version_num')::int / 10000") < c.since {
-				t.Skipf("this command needs PostgreSQL %d", c.since)
-			}
-			err := refusal(t, m, c.migration, "FR003")
-			knownbug.Expect(t, "unread-rewrite", brokenIf(err == nil && pgtest.Value[bool](t, m,
-				"SELECT freshet.confined('trips'::regclass) AND NOT freshet.owns_row('trips', id) FROM trips"), "a table with another shard's row counts as checked"))
-		})
-	}
-}
-
 func TestAnOwnersCodeRunsAsNeitherANodeNorAMover(t *testing.T) {
 	t.Parallel()
 	m := startWithSchema(t, specOf(2), "CREATE ROLE mover; "+ownersCode+tripsSQL+"; GRANT SELECT ON trips TO mover; CREATE INDEX ON trips (status) WHERE note() = 0")

@@ -101,6 +101,18 @@ func themes(followed bool) [][]change {
 	}}
 }
 
+// escapes take rows from under the triggers, or change their buckets with no write.
+func escapes(followed bool) []change {
+	return []change{
+		{sql: swapIn(10, "TABLE"), mayFail: true},
+		{sql: "ALTER TABLE trips DETACH PARTITION high", mayFail: true},
+		{sql: "CREATE SCHEMA late; ALTER TABLE drivers SET SCHEMA late; CREATE TABLE drivers (LIKE late.drivers INCLUDING ALL)", mayFail: true},
+		{sql: "SET LOCAL freshet.mover = on; " + retype("cafés", "bigint USING id * 2 + 1", followed), mayFail: true},
+		{sql: "SET LOCAL freshet.mover = on; " + swapIn(13, "TABLE"), mayFail: true},
+		{sql: "SET LOCAL freshet.mover = on; " + reattach(109), mayFail: true},
+	}
+}
+
 var (
 	idleChanges     = []string{"ALTER TABLE IF EXISTS legacy ADD note text", "CREATE TEMP TABLE trips (id int); ALTER TABLE trips ALTER id TYPE bigint; DROP TABLE trips", "SET LOCAL freshet.mending = on"}
 	isolationLevels = []string{"READ COMMITTED", "READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"}
@@ -162,9 +174,13 @@ func TestRandomMigrations(t *testing.T) {
 				pgtest.Exec(t, m, dropEventTriggers)
 			}
 			stage := newStage(t, m)
-			for round := uint64(0); round < 40 && !t.Failed(); round++ {
-				playRound(t, stage, rand.New(rand.NewPCG(seed, round)), followed)
-				run(t, stage.observer, "DROP SCHEMA IF EXISTS late CASCADE; "+migratedSchema)
+			for round := uint64(0); round < 56 && !t.Failed(); round++ {
+				among := themes(followed)
+				if round >= 40 {
+					among = [][]change{escapes(followed)}
+				}
+				playRound(t, stage, rand.New(rand.NewPCG(seed, round)), among, followed)
+				run(t, stage.observer, "DROP SCHEMA IF EXISTS late CASCADE; "+migratedSchema+"; CALL freshet.confine()")
 			}
 		})
 	}
@@ -172,10 +188,10 @@ func TestRandomMigrations(t *testing.T) {
 
 const dropEventTriggers = "DROP EVENT TRIGGER freshet; DROP EVENT TRIGGER freshet_lift; DROP EVENT TRIGGER freshet_drop"
 
-func playRound(t *testing.T, stage *stage, random *rand.Rand, followed bool) {
+func playRound(t *testing.T, stage *stage, random *rand.Rand, among [][]change, followed bool) {
 	t.Helper()
 	const digest = "SELECT coalesce(bit_xor(digest), 0) FROM freshet.contents('{0}')"
-	theme, conn := pick(random, themes(followed)), stage.observer
+	theme, conn := pick(random, among), stage.observer
 	migration := func() script { return randomMigration(random, theme, followed, false) }
 	// A migration that waits for this writer has yet to get the lock that a move would wait for.
 	writer := script{queries: []string{"BEGIN; LOCK trips, drivers, cafés IN ROW EXCLUSIVE MODE; UPDATE zones SET status = 'busy'", "COMMIT"}, mayFail: true}
@@ -185,11 +201,13 @@ func playRound(t *testing.T, stage *stage, random *rand.Rand, followed bool) {
 	case 1:
 		theme = pick(random, [][]change{theme, rewrites(followed)})
 		before := ask[int64](t, conn, digest)
+		moving := ask[string](t, conn, "SELECT '{low, high, drivers, cafés}'::regclass[]::oid[]::text")
 		run(t, conn, "SELECT freshet.close('{0}')")
 		stage.play(random, writer, migration(), script{queries: []string{"SET LOCAL statement_timeout = '1s'; SELECT freshet.release('{0}')"}, mayFail: true})
 		if got := ask[*int64](t, conn, "SELECT max(digest) FROM freshet.released JOIN freshet.ownership USING (bucket) WHERE NOT owned"); got != nil && *got != before && *got != ask[int64](t, conn, digest) {
 			t.Error("the receipt is for neither the rows before the migration nor those after it")
 		}
+		checkClosed(t, conn, moving)
 		run(t, conn, "SELECT freshet.seize('{0}')")
 	default:
 		theme = pick(random, [][]change{theme, identities})
@@ -200,6 +218,17 @@ func playRound(t *testing.T, stage *stage, random *rand.Rand, followed bool) {
 	}
 	if t.Failed() {
 		t.Logf("the last round:\n%s", strings.Join(stage.log, "\n"))
+	}
+}
+
+// checkClosed writes to bucket 0 of the tables with some oids, whatever has become of them.
+func checkClosed(t *testing.T, conn *pgx.Conn, oids string) {
+	t.Helper()
+	for _, table := range ask[[]string](t, conn, "SELECT '"+oids+"'::regclass[]::text[]") {
+		tag, err := conn.Exec(t.Context(), "UPDATE "+table+" SET status = 'lost' WHERE id % 8 = 0")
+		if postgres.SQLState(err) != "FR003" && (err != nil || tag.RowsAffected() > 0) {
+			t.Errorf("a write to %s in a closed bucket got %v", table, err)
+		}
 	}
 }
 

@@ -213,11 +213,11 @@ DECLARE
   root pg_catalog.oid;
 BEGIN
   SET LOCAL search_path = pg_catalog, pg_temp; -- a procedure with a SET clause may not commit
-  FOR root IN SELECT DISTINCT coalesce(pg_partition_root(part)::oid, part) FROM freshet.triggered() part LOOP
+  FOR root IN SELECT DISTINCT coalesce(pg_partition_root(part)::oid, part) FROM (SELECT freshet.triggered() UNION SELECT freshet.barred()) AS found(part) LOOP
     SET LOCAL freshet.mending = on;
     SET LOCAL synchronous_commit = local; -- as in freshet.install
     PERFORM freshet.lock_briefly(ARRAY(SELECT freshet.tree(root)), 'ACCESS EXCLUSIVE');
-    PERFORM freshet.unguard(ARRAY(SELECT freshet.tree(root)));
+    PERFORM freshet.unguard(parts), freshet.unbar(parts) FROM (SELECT ARRAY(SELECT freshet.tree(root))) AS tree(parts);
     COMMIT;
     SET LOCAL search_path = pg_catalog, pg_temp;
   END LOOP;
@@ -244,13 +244,25 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
   EXCEPT SELECT 'freshet.ownership'::regclass WHERE freshet.holds_writes() ORDER BY 1
 $$;
 
+-- The oid of the expression that generates the column which a table's triggers test, or nothing. A new one changes rows with no write.
+CREATE OR REPLACE FUNCTION freshet.route_expression(part oid) RETURNS text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (SELECT concat(min(e.oid)) FROM pg_trigger t
+    JOIN pg_depend ON classid = 'pg_trigger'::regclass AND objid = t.oid AND refclassid = 'pg_class'::regclass AND refobjid = tgrelid
+    JOIN pg_attribute ON (attrelid, attnum) = (tgrelid, refobjsubid) JOIN pg_attrdef e ON (adrelid, adnum) = (attrelid, attnum)
+    WHERE tgrelid = part AND tgname = 'freshet_insert' AND attgenerated <> '');
+END
+$$;
+
 -- Stands for the row triggers of a table or partition as they are now. It is the comment of freshet_insert once Freshet has read the rows, or
 -- marked them as unread. So a gap in the tests shows later: a detached partition loses that trigger, and to disable one changes its row.
+-- After a slash comes the freshet.route_expression, if there is one.
 CREATE OR REPLACE FUNCTION freshet.stamp(part oid) RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN (SELECT 'Freshet''s stamp ' || to_hex(bit_xor(hashtextextended(concat(oid, ' ', xmin) COLLATE "C", 0))) FROM pg_trigger
-    WHERE tgrelid = part AND tgname = ANY (freshet.trigger_names()) AND tgname <> 'freshet_truncate' AND tgenabled = 'A' HAVING count(*) = 3);
+  RETURN (SELECT 'Freshet''s stamp ' || to_hex(bit_xor(hashtextextended(concat(oid, ' ', xmin) COLLATE "C", 0))) || rtrim('/' || freshet.route_expression(part), '/')
+    FROM pg_trigger WHERE tgrelid = part AND tgname = ANY (freshet.trigger_names()) AND tgname <> 'freshet_truncate' AND tgenabled = 'A' HAVING count(*) = 3);
 END
 $$;
 
@@ -301,11 +313,18 @@ DECLARE
   anew       boolean;
   lacking    oid[];
   untested   oid[];
+  generated  boolean;
   t          record;
 BEGIN
   -- Between the drop of one primary key and the making of the next, the triggers stay as they are.
   IF k.names IS NULL AND cardinality(present) = 3 THEN
     conditions := present[1];
+  END IF;
+  IF conditions NOT LIKE '%bucket%' AND k.prefix = ANY (freshet.confines()) THEN
+    PERFORM freshet.bar(k.prefix, parts);
+  ELSIF EXISTS (SELECT FROM freshet.bars(parts)) THEN
+    PERFORM freshet.lock_briefly(parts, 'ACCESS EXCLUSIVE') WHERE briefly;
+    PERFORM freshet.unbar(parts);
   END IF;
   IF conditions = '' THEN
     RETURN parts;
@@ -354,8 +373,11 @@ BEGIN
   END LOOP;
 
   IF conditions LIKE '%bucket%' THEN
+    generated := freshet.route_expression(k.relation) <> '' OR freshet.last_stamp(k.relation) LIKE '%/%';
     untested := ARRAY(SELECT unnest(untested) UNION SELECT tgrelid FROM unnest(parts) part JOIN pg_trigger g ON tgrelid = part AND tgname = 'freshet_insert'
-      WHERE CASE WHEN NOT at_once THEN freshet.last_stamp(part) IS DISTINCT FROM freshet.stamp(part) WHEN age(g.xmin) <= 0 THEN freshet.last_stamp(part) IS NULL END);
+      WHERE CASE WHEN NOT at_once THEN freshet.last_stamp(part) IS DISTINCT FROM freshet.stamp(part) WHEN age(g.xmin) <= 0 THEN freshet.last_stamp(part) IS NULL END
+        OR generated AND split_part(freshet.last_stamp(part), '/', 2) IS DISTINCT FROM freshet.route_expression(part));
+    PERFORM freshet.put_name_tags(k.prefix, parts);
     PERFORM freshet.put_stamp(part) FROM (SELECT unnest(untested) UNION SELECT unnest(lacking)) AS changed(part);
   END IF;
   RETURN untested;
