@@ -25,6 +25,7 @@ secrets:
 # The nodes' file, as in docs/configuration.md. Add etcd, tables and shards.
 # The chart sets name, the addresses, memory and local.
 # Helm reads no and off as false, and rounds numbers above 2^53, so quote such values of your columns.
+# Give a look-up's where as one text: where: '{status: [requested, riding]}'
 config:
   auth:
     read: [{file: /secrets/auth/read}]

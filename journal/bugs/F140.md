@@ -13,10 +13,10 @@ YAML takes `!=` for a tag, which was ignored, and any other words for one text.
 The whole file may have no tag but those of YAML's own types. The parser leaves no trace of a lone `!`, so that is looked for in the text.
 A value of `where` without quotes may have no sign or word of a test. In quotes it may not begin as a comparison does, since people add quotes to get past YAML. `{text: ...}` marks any text as meant. The first rule was [too strict](Y305.md).
 
-**Left:** Helm drops the tag before the chart sees its values. `!= cancelled` and `cancelled` then give the same file, so nothing can tell them apart.
+Helm drops the tag before the chart sees its values, so `!= cancelled` and `cancelled` look the same there. The chart therefore refuses a `where` that Helm has parsed. It takes one text, and puts that in the file unread.
 
 ## Cost
-A file with a text such as `not started` and no quotes needs them now.
+A file with a text such as `not started` and no quotes needs them now. Under Helm, each `where` needs quotes as a whole.
 
 ## Test
-`TestAWhereThatCouldMeanSomethingElseIsRejected`. `TestANegationInTheValuesIsNotRenderedAsItsOpposite` is expected to fail.
+`TestAWhereThatCouldMeanSomethingElseIsRejected`, `TestANegationInTheValuesIsNotRenderedAsItsOpposite` and `TestTheNodesReadAWhereAsItWasWritten`.

@@ -17,5 +17,19 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
     {{- fail (printf "config.%s is set by the chart; remove it, and see values.yaml" .) }}
   {{- end }}
 {{- end }}
-{{- toYaml (merge $own .Values.config) }}
+{{- /* Helm reads "!= done" as "done", and drops quotes. So a where comes as a text, which only the nodes read. */}}
+{{- $config := deepCopy .Values.config }}
+{{- $tables := $config.tables }}
+{{- toYaml (merge $own (unset $config "tables")) }}
+tables:
+{{- range $tables }}
+  {{- if not (and (kindIs "map" .) (hasKey . "where")) }}
+    {{- toYaml (list .) | nindent 0 }}
+  {{- else if kindIs "string" .where }}
+    {{- toYaml (list (omit . "where")) | nindent 0 }}
+  where: {{- regexReplaceAll `\r\n?|[\x{85}\x{2028}\x{2029}]` .where "\n" | nindent 4 }}
+  {{- else }}
+    {{- fail (printf "Helm drops a sign such as != from the where of table %v; put all of that where in quotes, as in where: '{status: [requested, riding]}'" .name) }}
+  {{- end }}
+{{- end }}
 {{- end }}
