@@ -9,8 +9,27 @@ A function in an index's condition ran as the nodes' role in a read by key, and 
 ## Cause
 PostgreSQL evaluates the condition as whoever plans the query. The fix of [F136](F136.md) covers only the set-up's role.
 
-## Why it is open
-No fix was tried. That one needs the owner's rights and a transaction that may write, which a node on a replica lacks.
+## Fix
+A read is refused if its plan could run code whose owner lacks the reader's rights. One function decides that from `pg_depend`. It covers indexes, statistics, partition keys and implicit casts, also through operators, domains and other functions.
+
+- A batch of fills locks the table and calls it first. It is marked immutable there, so a prepared statement calls it only after the table or a partition has changed. It also refuses a view that has taken the table's name.
+- Every direct read in a move calls it. That closed a worse hole: a superuser read its own table directly, even if an index there used another role's function.
+- The event trigger fails a migration that adds such code, which would otherwise stop the table's misses unannounced.
+- Fills and moves turn `constraint_exclusion` off, under which the planner ran a partition's checks.
+
+## What is left (open)
+`CREATE INDEX` does not wait for readers, so an owner can commit one between the check and the plan. With event triggers that takes a failed `CREATE INDEX CONCURRENTLY` and a `REINDEX`, both within that time. None of these was built:
+
+| Way to close it | Against it |
+| --- | --- |
+| A lock that keeps indexes off | A replica cannot take one, nor can a role with only `SELECT`. |
+| `SET ROLE` to a weak role | The code can reset it. |
+| A definer that belongs to the table's owner | The nodes' role would gain the owner's rights, and the code could still replace the session's prepared statements. |
+| A login for each owner, without `REPLICATION` | It would work, but needs a password and connections for each. |
+
+## Cost
+A table whose index uses the application's own function needs an `ALTER FUNCTION ... OWNER TO`. Behind a pooler, each batch makes the check.
+The full search took 0.13 ms in an empty database, and 4 ms beside 1,000 functions and tables of another role. A plain table with no such dependency is spared it.
 
 ## Test
-`TestAnOwnersCodeRunsAsNeitherANodeNorAMover`, which is expected to fail.
+`TestAFillRunsNoCodeOfTheTablesOwner`, `TestAnOwnersCodeDoesNotRunAsAMover` and `TestNoMigrationGivesACachedTableCodeThatItsReadersWouldRun` failed before. `TestAFillRunsNoCodeThatAnOwnerAddsDuringIt` is expected to fail.

@@ -9,8 +9,15 @@ After a dump with `--no-privileges` was restored, and `USAGE` on schema `freshet
 ## Cause
 Such a dump has no `REVOKE`, and PostgreSQL lets everyone call a new function.
 
-## Why it is open
-No fix was tried. Each function that has its owner's rights would have to check its caller.
+## Fix
+The definers for nodes and movers look at their caller, unless the set-up's grants are in place. A grant on one column shows that, since default privileges cannot make one. The trigger functions act only on Freshet's own tables.
+
+To look always would have refused an operator's own definer around a move. The five functions behind an admission make no check: every writer reaches them, and they tell nothing that it does not.
+
+The walk through the callers found the opposite mistake too. `rollout` calls `freshet.not_committing` with any role, and [F134](F134.md)'s fix had left it only to the nodes.
+
+## Cost
+One look at the catalog in each such call.
 
 ## Test
-`TestARestoreWithoutPrivilegesOpensNoFunction`, which is expected to fail.
+`TestARestoreWithoutPrivilegesOpensNoFunction` and `TestAnyRoleMayAskWhichSessionsAreNotCommitting` failed before.

@@ -9,8 +9,15 @@ A role gave its own table a trigger that calls `freshet.interlock`, and locked t
 ## Cause
 `freshet.surplus` takes any such table for one that was once cached, and `freshet.install` locks it to drop the trigger, or fails at its time limit.
 
-## Why it is open
-No fix was tried. To skip a busy table would leave the triggers on one that really was cached. It needs a record of the tables to which Freshet gave them.
+## Fix
+The set-up notes which tables it has cached, from its own records and its publication, and waits only for those. Any other table loses such triggers if that takes no wait. An error there is a warning.
+
+A stranger's view that named an outdated function also failed the upgrade, which now drops those with `CASCADE`.
+
+PostgreSQL lets any role lock any table that it can name, by preparing a statement on it. That holds up a set-up as it does any migration.
+
+## Cost
+None.
 
 ## Test
-`TestAStrangersTriggerHoldsUpNoSetUp`, which is expected to fail.
+`TestAStrangersTriggerHoldsUpNoSetUp` failed before. `TestASetUpThatWasCutShortStillWaitsForATableThatWasCached` guards the other side.

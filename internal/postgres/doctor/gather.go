@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -104,6 +105,8 @@ type shardRecord struct {
 	MarkBehind bool `json:"mark_behind"`
 	// Overprivileged lists the roles with rights in schema freshet that the set-up would take back.
 	Overprivileged []string `json:"overprivileged"`
+	// ForeignCode says why fills of a table are refused, and ends with the fix.
+	ForeignCode string `json:"-"`
 }
 
 // serverSQL must work for any role, through a pooler, and on versions too old for the tier.
@@ -229,6 +232,10 @@ func readRecord(ctx context.Context, target postgres.Target) (*shardRecord, erro
 	if record.Format >= catalog.RightsFormat {
 		if rights, err := queryJSON[shardRecord](ctx, conn, rightsSQL); err == nil {
 			record.Overprivileged = rights.Overprivileged
+		}
+		_, err := postgres.Query(ctx, conn, "SELECT freshet.keep_readable(freshet.cached_relations())")
+		if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && strings.Contains(refusal.Where, "refuse_foreign_code") {
+			record.ForeignCode = refusal.Message
 		}
 	}
 	return record, nil // The tables' problems tell of a damaged set-up.

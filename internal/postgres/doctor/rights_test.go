@@ -43,3 +43,12 @@ func TestALoginThatCouldAdmitNoPrimaryIsAFaultAndStopsARoll(t *testing.T) {
 		t.Errorf("after the fix: %+v", login())
 	}
 }
+
+func TestAnotherRolesCodeInAnIndexIsAFault(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{})
+	shard.Exec("CREATE ROLE app; CREATE FUNCTION half(bigint) RETURNS bigint LANGUAGE sql IMMUTABLE RETURN $1 / 2; CREATE INDEX ON trips (half(id))")
+	expect(t, shard.Spec)
+	shard.Exec("ALTER FUNCTION half OWNER TO app")
+	expect(t, shard.Spec, "ALTER FUNCTION public.half(bigint) OWNER TO")
+}

@@ -140,6 +140,9 @@ func judgeSetUp(n notes, spec config.Spec, shard keyspace.Shard, lead *member, p
 
 // judgeRights reports a set-up through which a role may gain the rights of the one that ran it.
 func judgeRights(n notes, record *shardRecord, rerun string) {
+	if problem, fix, found := strings.Cut(record.ForeignCode, "; "); found {
+		n.fault("misses are refused, since "+problem, fix)
+	}
 	switch {
 	case record.Format < catalog.InterlockFormat:
 		n.warn(setup.OldProblem+", and has no interlock", rerun)

@@ -83,6 +83,7 @@ func (c *conn) run(jobs []job) error {
 	l, err := c.lookup(jobs[0].lease.Plan)
 	if err != nil {
 		failAll(jobs, err)
+		c.reset(err)
 		return err
 	}
 	if !l.plansSlowly() {
@@ -384,9 +385,9 @@ func (l *lookup) read(values [][]byte, kept *room.Room) origin.Fill {
 // reset makes the connection ready for another batch after an error, or marks it broken.
 func (c *conn) reset(err error) {
 	// A prepared statement fails this way for good once its result has changed, also in a way
-	// that leaves the plan as it was, such as a longer varchar.
-	const featureNotSupported = "0A000"
-	c.broken = c.broken || slices.Contains([]string{"", featureNotSupported}, postgres.SQLState(err))
+	// that leaves the plan as it was, such as a longer varchar. An older set-up, as from a dump, lacks a function.
+	const featureNotSupported, undefinedFunction = "0A000", "42883"
+	c.broken = c.broken || slices.Contains([]string{"", featureNotSupported, undefinedFunction}, postgres.SQLState(err))
 	if c.usable() && c.inTransaction {
 		c.exec("ROLLBACK")
 	}

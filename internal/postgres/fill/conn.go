@@ -31,8 +31,10 @@ const (
 
 var fillSettings = settings.With(map[string]string{
 	// Fail rather than return what a policy lets through.
-	"row_security":      "off",
-	"statement_timeout": "900ms",
+	"row_security": "off",
+	// The planner would evaluate a partition's checks, which are its owner's code.
+	"constraint_exclusion": "off",
+	"statement_timeout":    "900ms",
 	// Other tables' fills wait meanwhile. The keeper tries again, with one key at a time.
 	"lock_timeout": "5ms",
 	// Nothing else ends a wait for the rest of a batch while the peer, which may be a pooler, is alive.
@@ -59,6 +61,9 @@ type conn struct {
 	// pooled says that each transaction may get another session, which other clients share. So
 	// nothing is prepared, and settings are made anew each time.
 	pooled bool
+	// checksCode says that the member had freshet.readable at lookedAt.
+	checksCode bool
+	lookedAt   time.Time
 	// lookups has those that are ready to run.
 	lookups map[string]*lookup
 	// prepared holds the names of prepared statements, indexed by their SQL.
@@ -138,13 +143,14 @@ func connect(ctx context.Context, task postgres.Task, member string, options Opt
 func (c *conn) start() error {
 	// A pooler greets its clients with a process id of its own making.
 	c.allow(silence)
-	results, err := c.pg.Exec(context.Background(), begin+"; SELECT pg_catalog.pg_backend_pid(); COMMIT").ReadAll()
+	results, err := c.pg.Exec(context.Background(), begin+"; SELECT pg_catalog.pg_backend_pid(), "+hasCheckSQL+"; COMMIT").ReadAll()
 	if err != nil {
 		return err
 	}
-	if len(results) != 3 || len(results[1].Rows) != 1 {
+	if len(results) != 3 || len(results[1].Rows) != 1 || len(results[1].Rows[0]) != 2 {
 		return errReply
 	}
+	c.checksCode, c.lookedAt = string(results[1].Rows[0][1]) == "t", time.Now()
 	if c.pooled = string(results[1].Rows[0][0]) != strconv.FormatUint(uint64(c.pg.PID()), 10); c.pooled {
 		return nil
 	}
@@ -155,11 +161,14 @@ func (c *conn) start() error {
 
 // lookup returns a plan's lookup, prepared on this connection.
 func (c *conn) lookup(plan string) (*lookup, error) {
+	if err := c.lookForCheck(); err != nil {
+		return nil, err
+	}
 	if l := c.lookups[plan]; l != nil {
 		return l, nil
 	}
 	c.task.Leave()
-	l, err := compile(plan, c.pooled)
+	l, err := compile(plan, c.pooled, c.checksCode)
 	if err != nil {
 		return nil, err
 	}

@@ -82,12 +82,14 @@ func (l *lookup) settledSearchSQL(began string) string {
 func parsedAgainSQL(began string) string { return "'now'::timestamptz <> " + sqltext.Literal(began) }
 
 // namingSQL is false, and has its statement parsed again when one of some relations is invalidated.
-func namingSQL(relations []uint32) string {
+func namingSQL(relations []uint32) string { return relationsSQL(relations) + " IS NULL" }
+
+func relationsSQL(relations []uint32) string {
 	var names []string
 	for _, oid := range relations {
 		names = append(names, fmt.Sprintf("'%d'::regclass", oid))
 	}
-	return "ARRAY[" + strings.Join(names, ",") + "] IS NULL"
+	return "ARRAY[" + strings.Join(names, ",") + "]::regclass[]"
 }
 
 // settle prepares a lookup's settledSQL, and then makes the checks once more, for what has changed before that.

@@ -143,6 +143,8 @@ type lookup struct {
 	head, tail string
 	// before and after are a batch's first and last statements, with every check.
 	before, after string
+	// checksCode says that the first has readableSQL.
+	checksCode bool
 	// between parts two lookups, so that each key pays for its own rows.
 	between string
 	// memory is nil unless the session is the connection's own. Once that has caught up, quickBefore will do.
@@ -163,8 +165,8 @@ type lookup struct {
 	id, rank sortKey
 }
 
-func compile(plan string, pooled bool) (*lookup, error) {
-	l := &lookup{}
+func compile(plan string, pooled, checksCode bool) (*lookup, error) {
+	l := &lookup{checksCode: checksCode}
 	if err := json.Unmarshal([]byte(plan), &l.plan); err != nil {
 		return nil, fmt.Errorf("read the lease's plan: %w", err)
 	}
@@ -205,6 +207,9 @@ func (l *lookup) firstSQL(more string, pooled bool) string {
 		maps.Copy(planner, plainScans)
 	}
 	sql, joint := beforeSQL+", "+l.plan.sameFieldsSQL()+", "+more+", "+l.readSQL(), "WHERE"
+	if l.checksCode {
+		sql, joint = sql+" WHERE "+l.readableSQL(pooled), "AND"
+	}
 	for _, name := range slices.Sorted(maps.Keys(planner)) {
 		sql, joint = fmt.Sprintf("%s %s set_config('%s', '%s', true) IS NOT NULL", sql, joint, name, planner[name]), "AND"
 	}

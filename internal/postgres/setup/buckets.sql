@@ -22,6 +22,7 @@ DECLARE
   owned text;
   open  text;
 BEGIN
+  PERFORM freshet.check_caller('compile_buckets');
   SELECT string_agg((o.owned IS TRUE)::integer::text, '' ORDER BY b), string_agg((o.owned IS TRUE AND c IS NULL)::integer::text, '' ORDER BY b) INTO owned, open
   FROM freshet.shard, generate_series(0, buckets - 1) b
     LEFT JOIN freshet.ownership o ON o.bucket = b LEFT JOIN (SELECT DISTINCT unnest(closed)) AS shut(c) ON c = b;
@@ -38,7 +39,7 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.follow_ownership() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM freshet.compile_buckets(freshet.closed());
+  PERFORM freshet.compile_buckets(freshet.closed()) WHERE TG_TABLE_SCHEMA = 'freshet';
   RETURN NULL;
 END
 $$;
@@ -51,7 +52,7 @@ CREATE OR REPLACE FUNCTION freshet.in_subscription() RETURNS boolean LANGUAGE sq
 CREATE OR REPLACE FUNCTION freshet.become_mirror() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM setval('freshet.admitted', 1, false) WHERE pg_sequence_last_value('freshet.admitted') IS NOT NULL AND freshet.in_subscription();
+  PERFORM setval('freshet.admitted', 1, false) WHERE TG_TABLE_SCHEMA = 'freshet' AND pg_sequence_last_value('freshet.admitted') IS NOT NULL AND freshet.in_subscription();
   RETURN NULL;
 END
 $$;

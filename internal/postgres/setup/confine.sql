@@ -97,8 +97,8 @@ BEGIN
   END IF;
   -- A command names the table that it renames, and has locked the partition that it detaches.
   PERFORM freshet.dismiss(ARRAY(SELECT part FROM freshet.surplus() part, coalesce(pg_partition_root(part)::oid, part) root
-    WHERE root = ANY (among) OR root IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock')
-      OR among IS NULL AND freshet.lock_if_free(root)));
+    WHERE root = ANY (among) OR root IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock')));
+  PERFORM freshet.unguard_if_free(part) FROM freshet.surplus() part WHERE among IS NULL;
   FOR k IN SELECT * FROM freshet.tables_to_guard() g WHERE among IS NULL OR ARRAY[relation, pg_partition_root(relation)] && among LOOP
     untested := freshet.guard(k, false, at_once);
     -- Triggers that are not yet always enabled have no stamp, so their turn comes at the commit.
@@ -131,8 +131,7 @@ $$;
 CREATE OR REPLACE PROCEDURE freshet.install(prefix text)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  k       freshet.keys;
-  surplus oid[];
+  k freshet.keys;
 BEGIN
   LOCK freshet.released IN EXCLUSIVE MODE; -- as in freshet.begin_move
   SET LOCAL freshet.mending = on;
@@ -140,9 +139,7 @@ BEGIN
   IF prefix IS NULL THEN
     k.relation := 'freshet.ownership'::regclass;
     PERFORM freshet.guard(k, true, false) WHERE freshet.holds_writes();
-    surplus := ARRAY(SELECT freshet.surplus());
-    PERFORM freshet.lock_briefly(surplus, 'ACCESS EXCLUSIVE') WHERE surplus <> '{}';
-    PERFORM freshet.dismiss(surplus);
+    PERFORM freshet.unguard_surplus();
   END IF;
   FOR k IN SELECT * FROM freshet.tables_to_guard() g WHERE g.prefix = install.prefix LOOP
     IF freshet.guard(k, true, false) <> '{}' THEN

@@ -2,12 +2,14 @@
 -- The nodes' role cannot see that by itself. It is empty unless its owner has pg_read_all_stats.
 CREATE OR REPLACE FUNCTION freshet.confirmations() RETURNS TABLE (pid integer, flushed pg_lsn, passed_over boolean)
 LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT freshet.check_caller('confirmations');
   SELECT pid, flush_lsn, flush_lsn IS NULL OR state NOT IN ('streaming', 'stopping') FROM pg_stat_get_wal_senders() WHERE state IS NOT NULL
 $$;
 
 -- The application_name by which this replica follows another server. It is NULL unless its owner has pg_read_all_stats.
 CREATE OR REPLACE FUNCTION freshet.receiver_name() RETURNS text
 LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT freshet.check_caller('receiver_name');
   SELECT coalesce(substring(conninfo FROM ' application_name=(.*) fallback_application_name='),
     substring(conninfo FROM ' fallback_application_name=(.*?) [a-z_]+=')) FROM pg_stat_get_wal_receiver()
 $$;
@@ -112,7 +114,9 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   begun_by timestamptz; -- of a checkpoint that began after the reload
 BEGIN
-  IF has_function_privilege('pg_control_checkpoint()', 'EXECUTE') THEN
+  IF NOT freshet.may_call('commit_waits') THEN
+    RETURN false; -- A token comes here too, and goes without.
+  ELSIF has_function_privilege('pg_control_checkpoint()', 'EXECUTE') THEN
     begun_by := (SELECT checkpoint_time + interval '1 s' FROM pg_control_checkpoint() WHERE checkpoint_time > pg_conf_load_time() AND checkpoint_time <= clock_timestamp());
   END IF;
   IF begun_by IS NULL AND NOT freshet.checkpointer_rests() THEN

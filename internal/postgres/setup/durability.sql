@@ -146,8 +146,8 @@ CREATE OR REPLACE FUNCTION freshet.in_service() RETURNS text[] LANGUAGE sql STAB
   RETURN ARRAY(SELECT DISTINCT lower(btrim(name))
     FROM string_to_table(current_setting('freshet.in_service', true), ',') name WHERE btrim(name) <> '');
 
-DROP SEQUENCE IF EXISTS freshet.flusher;
-DROP FUNCTION IF EXISTS freshet.flush_log, freshet.quorum_keeps_release;
+DROP SEQUENCE IF EXISTS freshet.flusher CASCADE;
+DROP FUNCTION IF EXISTS freshet.flush_log, freshet.quorum_keeps_release CASCADE;
 
 -- Waits until no promotion could lose what has been committed so far, durably or not. A quorum is not enough, since a member that is marked out may be part of it.
 -- Returns whether there is a replica, whose promotion could then lose this transaction. No setting rules that out:

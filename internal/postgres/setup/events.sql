@@ -71,6 +71,9 @@ BEGIN
     RETURN;
   ELSIF NOT freshet.is_followed() THEN
     RETURN;
+  ELSIF TG_TAG IN ('CREATE CAST', 'CREATE INDEX', 'CREATE STATISTICS') THEN
+    PERFORM freshet.keep_readable(freshet.concerned(freshet.given_code()));
+    RETURN;
   END IF;
   GET DIAGNOSTICS context = PG_CONTEXT;
   changed := freshet.made_way(context) || freshet.commanded(TG_TAG);
@@ -80,6 +83,7 @@ BEGIN
   IF changed <> '{}' THEN
     PERFORM freshet.await_admission() WHERE TG_TAG <> 'ALTER PUBLICATION';
     PERFORM freshet.publish(changed);
+    PERFORM freshet.keep_readable(changed);
     PERFORM freshet.refuse_conflicting_identity() WHERE TG_TAG = 'ALTER TABLE';
   END IF;
 END
@@ -121,7 +125,8 @@ BEGIN
   -- ALTER INDEX can rename a table, and ALTER VIEW a table's column.
   FOR wanted IN SELECT * FROM (VALUES
       ('freshet', 'ddl_command_end', 'follow_ddl', '{ALTER TABLE, ALTER FOREIGN TABLE, ALTER INDEX, ALTER VIEW, ALTER MATERIALIZED VIEW, ALTER SCHEMA, ALTER TYPE,
-        ALTER PUBLICATION, ALTER TRIGGER, CREATE TABLE, CREATE TABLE AS, SELECT INTO, CREATE FOREIGN TABLE, CREATE SCHEMA, CREATE TRIGGER}'::text[]),
+        ALTER PUBLICATION, ALTER TRIGGER, CREATE TABLE, CREATE TABLE AS, SELECT INTO, CREATE FOREIGN TABLE, CREATE SCHEMA, CREATE TRIGGER,
+        CREATE CAST, CREATE INDEX, CREATE STATISTICS}'::text[]),
       ('freshet_lift', 'ddl_command_start', 'lift_triggers', '{ALTER TABLE, ALTER PUBLICATION, CREATE TRIGGER, DROP INDEX}'),
       ('freshet_drop', 'sql_drop', 'follow_drop', NULL)) AS v(name, event, function, tags)
     WHERE NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = name AND evttags IS NOT DISTINCT FROM tags)

@@ -18,10 +18,6 @@ BEGIN
 END
 $$;
 
--- The role that the session has outside any SECURITY DEFINER function.
-CREATE OR REPLACE FUNCTION freshet.acting_role() RETURNS name LANGUAGE sql STABLE
-  RETURN coalesce(nullif(current_setting('role'), 'none')::name, session_user);
-
 -- Whether the present command is Freshet's own, which the event triggers let pass.
 -- The row is fetched by its address, since a scan would make serializable migrations conflict.
 CREATE OR REPLACE FUNCTION freshet.mending() RETURNS boolean

@@ -242,7 +242,7 @@ LANGUAGE sql IMMUTABLE
   RETURN (SELECT ~((epoch << 42) | ((hashtextextended(named, 0) & 0x3FF) << 32) | (hashtextextended(named, digest) & 0xFFFFFFFF))
     FROM (SELECT concat(epoch, ARRAY(SELECT DISTINCT unnest(buckets) ORDER BY 1)) COLLATE "C") AS release(named));
 
-DROP FUNCTION IF EXISTS freshet.rider, freshet.has_rider;
+DROP FUNCTION IF EXISTS freshet.rider, freshet.has_rider CASCADE;
 
 -- One digest of all columns. The shift keeps two equal ones from cancelling out.
 CREATE OR REPLACE FUNCTION freshet.whole_digest(cached bigint, uncached bigint) RETURNS bigint LANGUAGE sql IMMUTABLE
@@ -277,7 +277,7 @@ BEGIN
   END IF;
 END
 $$;
-DROP FUNCTION IF EXISTS freshet.record_digests(integer[]);
+DROP FUNCTION IF EXISTS freshet.record_digests(integer[]) CASCADE;
 
 -- A receipt for only the cached columns leaves the others to the mover, who cannot answer for them across a failover.
 CREATE OR REPLACE FUNCTION freshet.require_unbroken_copy(buckets integer[]) RETURNS void

@@ -6,27 +6,31 @@ CREATE OR REPLACE FUNCTION freshet.outranks_owner(relation oid) RETURNS boolean 
   RETURN has_schema_privilege('freshet', 'CREATE')
     AND NOT EXISTS (SELECT FROM pg_class c JOIN pg_roles r ON r.oid = relowner WHERE c.oid = relation AND (rolsuper OR rolname = current_user));
 
+-- Runs DDL that is soon undone. Where it may, this keeps that from the application's event triggers, which could log or forbid it.
+CREATE OR REPLACE FUNCTION freshet.run_quietly(command text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET default_tablespace = '' AS $$
+BEGIN
+  EXECUTE CASE WHEN has_parameter_privilege('session_replication_role', 'SET')
+    THEN format('SET LOCAL session_replication_role = replica; %s; SET LOCAL session_replication_role = %L', command, current_setting('session_replication_role'))
+    ELSE command END;
+END
+$$;
+
 -- Evaluates a condition as a table's owner. SET ROLE would not do, since code can reset it. The refresh of a materialized view
 -- runs as the view's owner, and leaves nothing in the session: no setting, cursor, prepared statement or deferred trigger.
 CREATE OR REPLACE FUNCTION freshet.evaluate_as_owner(relation oid, condition text) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET default_tablespace = '' AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   owner regrole := (SELECT relowner FROM pg_class WHERE oid = relation);
   fence text    := format('freshet.as_owner_%s', pg_current_xact_id());
   give  text    := format('ALTER MATERIALIZED VIEW %s OWNER TO %s', fence, owner);
-  -- Where it may, this keeps the view from the application's event triggers, which could log it or forbid its drop.
-  quiet text    := CASE WHEN has_parameter_privilege('session_replication_role', 'SET')
-    THEN 'SET LOCAL session_replication_role = replica; %s; SET LOCAL session_replication_role = ' || quote_literal(current_setting('session_replication_role')) ELSE '%s' END;
 BEGIN
-  IF current_setting('transaction_read_only')::boolean THEN
-    RAISE 'a read-only transaction cannot read % with its owner''s rights; call this in one that may write, or log in as a mover or as %', relation::regclass, owner
-      USING ERRCODE = 'read_only_sql_transaction';
-  ELSIF NOT (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) AND NOT has_schema_privilege(owner, 'freshet', 'CREATE') THEN
+  IF NOT (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) AND NOT has_schema_privilege(owner, 'freshet', 'CREATE') THEN
     give := format('GRANT CREATE ON SCHEMA freshet TO %1$s; %2$s; REVOKE CREATE ON SCHEMA freshet FROM %1$s', owner, give);
   END IF;
-  EXECUTE format(quiet, format('CREATE MATERIALIZED VIEW %s (outcome) USING heap AS SELECT %s WITH NO DATA; %s', fence, condition, give));
+  PERFORM freshet.run_quietly(format('CREATE MATERIALIZED VIEW %s (outcome) USING heap AS SELECT %s WITH NO DATA; %s', fence, condition, give));
   EXECUTE 'REFRESH MATERIALIZED VIEW ' || fence;
-  EXECUTE format(quiet, 'DROP MATERIALIZED VIEW ' || fence);
+  PERFORM freshet.run_quietly('DROP MATERIALIZED VIEW ' || fence);
 END
 $$;
 
@@ -38,23 +42,69 @@ BEGIN
 END
 $$;
 
--- Returns the one value of a query that reads a table, which must be text. It may keep no lock, and changes nothing.
-CREATE OR REPLACE FUNCTION freshet.ask_owner(relation oid, query text) RETURNS text
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
+-- Answers a query as soon as an expression with this call is planned. An owner could put that in an index too, so it runs as no other role.
+CREATE OR REPLACE FUNCTION freshet.answer_early(relation oid, query text) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF current_user = freshet.acting_role() OR NOT has_schema_privilege(freshet.acting_role(), 'freshet', 'CREATE') OR has_schema_privilege('freshet', 'CREATE')
+      OR NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND pg_get_userbyid(relowner) = current_user) THEN
+    RAISE 'only the set-up may use freshet.answer_early' USING ERRCODE = 'insufficient_privilege';
+  ELSIF current_setting('freshet.answering', true) = 'on' THEN
+    RETURN true; -- The query's own plan has come to the expression.
+  END IF;
+  PERFORM set_config('freshet.answering', 'on', true);
+  RETURN freshet.run(format('SELECT freshet.answer((%s))', query));
+END
+$$;
+
+-- For a member of the owner that may not SET ROLE to it, and so cannot give it a view. ANALYZE plans the expressions of a table's
+-- statistics under the same restrictions, before it samples a row. Its lock holds up VACUUM and migrations, but no writer.
+CREATE OR REPLACE FUNCTION freshet.answer_in_analyze(relation regclass, query text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM freshet.run_quietly(format('CREATE STATISTICS freshet.as_owner_%s ON (freshet.answer_early(%L, %L)) FROM %s', pg_current_xact_id(), relation::oid, query, relation));
+  EXECUTE format('ANALYZE %s', relation);
+  RAISE '% cannot be read with its owner''s rights; run GRANT % TO % WITH SET TRUE', relation,
+    (SELECT relowner::regrole FROM pg_class WHERE oid = relation), quote_ident(current_user) USING ERRCODE = 'insufficient_privilege';
+END
+$$;
+
+DROP FUNCTION IF EXISTS freshet.ask_owner(oid, text) CASCADE;
+
+-- Returns the one value of a query, which must be text. It calls the table's rows t. It may keep no lock, and changes nothing.
+CREATE OR REPLACE FUNCTION freshet.ask_owner(relation regclass, query text) RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET row_security = off SET constraint_exclusion = off AS $$
 DECLARE
+  over   CONSTANT text := 'WITH t AS (TABLE %s) %s';
+  class  pg_class := (SELECT c FROM pg_class c WHERE oid = relation);
+  source text     := concat(CASE class.relkind WHEN 'r' THEN 'ONLY ' END, relation);
   value  text;
   closed regprocedure;
 BEGIN
   IF NOT freshet.outranks_owner(relation) THEN
-    EXECUTE query INTO value;
+    PERFORM freshet.require_readable(relation);
+    EXECUTE format(over, source, query) INTO value;
     RETURN value;
+  ELSIF current_setting('transaction_read_only')::boolean THEN
+    RAISE 'a read-only transaction cannot read % with its owner''s rights; call this in one that may write, or log in as a mover or as %', relation, class.relowner::regrole
+      USING ERRCODE = 'read_only_sql_transaction';
   END IF;
   -- A first set-up has not yet overruled the default privileges.
-  FOR closed IN SELECT oid FROM pg_proc WHERE pronamespace = 'freshet'::regnamespace AND (provolatile = 'i' OR proname = 'answer')
+  FOR closed IN SELECT oid FROM pg_proc WHERE pronamespace = 'freshet'::regnamespace AND (provolatile = 'i' OR proname IN ('acting_role', 'answer', 'run'))
       AND NOT prosecdef AND NOT has_function_privilege('public', oid, 'EXECUTE') LOOP
     EXECUTE format('GRANT EXECUTE ON FUNCTION %s TO PUBLIC', closed);
   END LOOP;
-  PERFORM freshet.evaluate_as_owner(relation, format('freshet.answer((%s))', query));
+  -- Policies go by a view's owner, and code still runs as its reader.
+  IF class.relforcerowsecurity AND NOT row_security_active(relation) THEN
+    PERFORM freshet.run_quietly(format('CREATE VIEW freshet.all_rows_%s AS TABLE %s; GRANT SELECT ON freshet.all_rows_%1$s TO %3$s',
+      pg_current_xact_id(), source, class.relowner::regrole));
+    source := format('freshet.all_rows_%s', pg_current_xact_id());
+  END IF;
+  IF pg_has_role(class.relowner, 'SET') THEN
+    PERFORM freshet.evaluate_as_owner(relation, format('freshet.answer((%s))', format(over, source, query)));
+  ELSE
+    PERFORM freshet.answer_in_analyze(relation, format(over, source, query));
+  END IF;
 EXCEPTION WHEN SQLSTATE 'FR000' THEN
   IF SQLSTATE <> 'FR000' THEN -- that code also stands for its whole class
     RAISE;
@@ -68,13 +118,8 @@ CREATE OR REPLACE FUNCTION freshet.ask_owners(relation oid, query text) RETURNS 
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   apart boolean := has_schema_privilege('freshet', 'CREATE') AND (SELECT count(DISTINCT relowner) > 1 FROM freshet.tree(relation) part JOIN pg_class ON oid = part);
-  part  regclass;
-  scope text;
 BEGIN
-  FOR part, scope IN SELECT oid, CASE relkind WHEN 'r' THEN 'ONLY' END FROM freshet.tree(relation, apart) below JOIN pg_class ON oid = below
-      WHERE relkind = 'r' OR NOT apart LOOP
-    RETURN NEXT freshet.ask_owner(part, format('WITH t AS (TABLE %s %s) %s', scope, part, query));
-  END LOOP;
+  RETURN QUERY SELECT freshet.ask_owner(oid, query) FROM freshet.tree(relation, apart) below JOIN pg_class ON oid = below WHERE relkind = 'r' OR NOT apart;
 END
 $$;
 
@@ -92,7 +137,7 @@ DECLARE
   command text := format('ALTER TABLE ONLY %s %s', relation, change);
   barred  record;
 BEGIN
-  IF NOT freshet.outranks_owner(relation) THEN
+  IF NOT freshet.outranks_owner(relation) OR change = 'REPLICA IDENTITY FULL' THEN -- which looks at no index
     EXECUTE command;
     RETURN;
   END IF;

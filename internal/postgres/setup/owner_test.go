@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -39,6 +40,7 @@ func TestAnOwnersCodeRunsOnlyAsTheOwner(t *testing.T) {
 			CREATE TYPE city AS ENUM ('oslo', 'rome'); CREATE TABLE zones (id city PRIMARY KEY); INSERT INTO zones VALUES ('oslo');
 			CREATE FUNCTION misspell(city) RETURNS text LANGUAGE sql RETURN concat('oslo', repeat('!', note())); CREATE CAST (city AS text) WITH FUNCTION misspell`)
 		pgtest.Exec(t, m, "CREATE ROLE admin "+admin+`; GRANT CREATE ON DATABASE postgres TO admin; ALTER DEFAULT PRIVILEGES FOR ROLE admin REVOKE ALL ON FUNCTIONS FROM PUBLIC`)
+		pgtest.Exec(t, m, "GRANT freshet TO app") // or the migrations would fail for the nodes' sake
 		const asAdmin = "SET SESSION AUTHORIZATION admin; "
 		for _, sql := range []string{
 			asAdmin + setup.SQL(spec, 0, pgshard.TierRole),
@@ -120,4 +122,37 @@ func TestAStrangersTriggerHoldsUpNoMigration(t *testing.T) {
 	pgtest.Exec(t, m, "SET lock_timeout = '1s'; SELECT freshet.publish()")
 	run(t, stranger, "DROP TABLE bait; CREATE"+bait)
 	pgtest.Exec(t, m, "SET lock_timeout = '1s'; ALTER TABLE trips ADD note text")
+}
+
+func TestAMemberOfTheOwnerNeedsNoRightToSetItsRole(t *testing.T) {
+	t.Parallel()
+	for _, table := range []string{tripsSQL, partitioned} {
+		m := pgtest.Start(t, pgtest.Options{}).Primary()
+		pgtest.Exec(t, m, ownersCode+table+"; INSERT INTO trips VALUES (0), (1); CREATE INDEX ON trips (status) WHERE note() = 0")
+		pgtest.Exec(t, m, `CREATE ROLE admin IN ROLE pg_read_all_stats; GRANT app TO admin WITH SET false; GRANT CREATE ON DATABASE postgres TO admin;
+			ALTER DEFAULT PRIVILEGES FOR ROLE admin REVOKE ALL ON FUNCTIONS FROM PUBLIC`)
+		const asAdmin = "SET SESSION AUTHORIZATION admin; "
+		expectOnlyTheOwnerRan(t, m, asAdmin+presentSetUp(), "has a row with id = 1")
+		pgtest.Exec(t, m, "DELETE FROM trips WHERE id = 1")
+		expectOnlyTheOwnerRan(t, m, asAdmin+presentSetUp(), "ran as app")
+		const digest = "(SELECT digest FROM freshet.contents('{0}'))"
+		expectOnlyTheOwnerRan(t, m, asAdmin+"DO $$ BEGIN ASSERT "+digest+" = "+pgtest.Value[string](t, m, "SELECT "+digest+"::text")+"; END $$", "ran as app")
+		for _, role := range []string{"admin", pgshard.TierRole} {
+			expectError(t, m, "SET ROLE "+role+"; SELECT freshet.answer_early('trips'::regclass, 'SELECT current_user::text')", "only the set-up")
+		}
+	}
+}
+
+func TestForcedRowSecurityHidesNoRowFromARoleThatBypassesIt(t *testing.T) {
+	t.Parallel()
+	m := startWithSchema(t, fourBuckets(), ownersCode+tripsSQL+`; INSERT INTO trips VALUES (0); CREATE INDEX ON trips (status) WHERE note() = 0;
+		ALTER TABLE trips ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`)
+	expectOnlyTheOwnerRan(t, m, "SELECT freshet.contents('{0}')", "ran as app")
+	expect(t, m, "SELECT rows FROM freshet.contents('{0}')", "1")
+}
+
+func TestASuperuserGetsDigestsInAReadOnlyTransaction(t *testing.T) {
+	t.Parallel()
+	m := startWithSchema(t, fourBuckets(), ownersCode+tripsSQL)
+	knownbug.Expect(t, "V303", refusal(t, m, "BEGIN READ ONLY; SELECT freshet.digests('{0}')", "a read-only transaction cannot read"))
 }

@@ -28,11 +28,6 @@ BEGIN
       UNION SELECT pubowner FROM pg_publication WHERE pubname = 'freshet') AS owners(owner)
     WHERE NOT pg_has_role(owner, 'USAGE')
     UNION ALL
-    -- Rows are read with their owner's rights.
-    SELECT format('GRANT %s TO %I WITH SET TRUE', relowner::regrole, current_user)
-    FROM jsonb_to_recordset(setup->'tables') AS t(schema name, name name) JOIN pg_namespace n ON nspname = t.schema JOIN pg_class ON relnamespace = n.oid AND relname = t.name
-    WHERE pg_has_role(relowner, 'USAGE') AND NOT pg_has_role(relowner, 'SET')
-    UNION ALL
     SELECT format('GRANT USAGE ON SCHEMA %I TO %I WITH GRANT OPTION', nspname, current_user)
     FROM jsonb_to_recordset(setup->'tables') AS t(schema name) JOIN pg_namespace n ON nspname = t.schema
     WHERE NOT has_schema_privilege(n.oid, 'USAGE WITH GRANT OPTION') AND NOT (has_schema_privilege(n.oid, 'USAGE')

@@ -6,6 +6,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   written timestamptz;
 BEGIN
+  PERFORM freshet.check_caller('promoted_by');
   IF has_function_privilege('pg_stat_file(text, boolean)', 'EXECUTE') THEN
     written := (pg_stat_file(format('pg_wal/%s.history', upper(lpad(to_hex(freshet.wal_timeline()), 8, '0'))), true)).modification;
   END IF;
@@ -17,6 +18,8 @@ $$;
 
 -- Whether that time is the promotion's own, given where the timeline began. The WAL writer's is only if the server's last recovery ended there.
 CREATE OR REPLACE FUNCTION freshet.dates_promotion(fork pg_lsn) RETURNS boolean
-LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-  RETURN has_function_privilege('pg_stat_file(text, boolean)', 'EXECUTE')
-    OR pg_has_role('pg_read_all_stats', 'USAGE') AND (pg_last_wal_replay_lsn() <= fork) IS TRUE;
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT freshet.check_caller('dates_promotion');
+  SELECT has_function_privilege('pg_stat_file(text, boolean)', 'EXECUTE')
+    OR pg_has_role('pg_read_all_stats', 'USAGE') AND (pg_last_wal_replay_lsn() <= fork) IS TRUE
+$$;

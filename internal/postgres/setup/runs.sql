@@ -87,6 +87,7 @@ $$;
 -- A primary's notes as nodes take them: see origin.Note. Without the interlock no trigger keeps them, and there are none.
 CREATE OR REPLACE FUNCTION freshet.runs() RETURNS json
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT freshet.check_caller('runs');
   SELECT json_agg(json_build_object('Booted', booted, 'Began', began, 'Made', note <= made,
     'Replaced', marks >> 41 <> own >> 41, 'Upgraded', marks >> 21 <> own >> 21,
     'Recovery', CASE WHEN booted = freshet.booted() AND own & 1 = 1 THEN own >> 1 & 0xFFFFF END,

@@ -225,17 +225,6 @@ BEGIN
 END
 $$;
 
--- Locks a table and its partitions unless that would wait, as it could for ever for a stranger's table.
-CREATE OR REPLACE FUNCTION freshet.lock_if_free(relation regclass) RETURNS boolean
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  EXECUTE format('LOCK %s NOWAIT', relation);
-  RETURN true;
-EXCEPTION WHEN lock_not_available OR wrong_object_type THEN
-  RETURN false;
-END
-$$;
-
 -- The tables that have triggers and are no longer to.
 CREATE OR REPLACE FUNCTION freshet.surplus() RETURNS SETOF oid
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
