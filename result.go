@@ -37,9 +37,9 @@ type Result struct {
 // Use json.RawMessage to keep a JSON column as it is.
 //
 // Only a []byte takes a bytea, and it takes no text. A row's bytes do not say which of the two a
-// string is, but a row from a read, and its Clone, carry their types. Bare bytes get those of every
-// table with such columns, in the stores that this process has read. If that leaves a value in doubt, Decode
-// fails. Use json.Unmarshal for a row of another store, or one from before a column's type changed.
+// string is, but a row from a read, and its Clone, carry their types. Bare bytes have types only while this process remembers
+// reading those very bytes, which is for tens of thousands of other rows. Without types, Decode fails for a value
+// that may be base64. So keep a row by Clone, and use json.Unmarshal for one that another process has read.
 //
 // An interface, or a type with UnmarshalJSON, gets its column as the row has it: a bytea in base64, and null too.
 // An interface gets a number as a json.Number.
@@ -53,8 +53,8 @@ func Decode[T any](row Row, err error) (*T, error) {
 		return nil, err
 	}
 	value := new(T)
-	key, columns := dispatch.Label(row)
-	if err := decodeRow(row, key, columns, value); err != nil {
+	key, columns := typesOf(row)
+	if err := decode.Typed(row, columns, value); err != nil {
 		return nil, undecoded[T](key, err)
 	}
 	return value, nil
@@ -67,26 +67,26 @@ func DecodeList[T any](list Row, err error) ([]T, error) {
 	if err != nil || list == nil {
 		return nil, err
 	}
-	key, columns := dispatch.Label(list)
+	key, columns := typesOf(list)
 	rows, err := decode.Rows(list)
 	if err != nil {
 		return nil, undecoded[[]T](key, err)
 	}
 	values := make([]T, len(rows))
 	for i, row := range rows {
-		if err := decodeRow(row, key, columns, &values[i]); err != nil {
+		if err := decode.Typed(row, columns, &values[i]); err != nil {
 			return nil, undecoded[[]T](key, fmt.Errorf("row %d: %w", i+1, err))
 		}
 	}
 	return values, nil
 }
 
-// decodeRow is given the row's label, which a bare copy lacks.
-func decodeRow[T any](row []byte, key string, columns column.Type, into *T) error {
-	if key == "" {
-		columns = decode.Assume(row, dispatch.KnownTypes())
+// typesOf also returns the row's key, which a bare copy lacks.
+func typesOf(row Row) (key string, columns column.Type) {
+	if key, columns = dispatch.Label(row); key == "" {
+		columns = dispatch.Recall(row)
 	}
-	return decode.Typed(row, columns, into)
+	return key, columns
 }
 
 func undecoded[T any](key string, err error) error {

@@ -10,16 +10,14 @@ A process that had read only `blobs` decoded the bare bytes of a trip. The text 
 Bare bytes get the types of each known table with such columns ([TB7](TB7.md)), and a node described only the tables that the client had read.
 
 ## Fix
-A node describes all its tables. Where two differ, `Decode` fails.
+At first a node described all its tables, so that `Decode` failed where two differed. That left a store which the process had never read.
 
-To give bare bytes no types was rejected. Programs that copy their own rows, as the manual allows, would fail on `done` and not on `riding`.
-What is left is a row of a store that the process has never read, or from before a retyping that it never saw, whose columns all have the names of a known table's. Its bytes are those of a true copy, so nothing can tell the two apart. The manual sends it to `json.Unmarshal`.
+Now no type goes by columns' names. The client notes a hash of each row that it hands out, with its type, in a table of 4 MB. Bare bytes have the types with which those very bytes were read, or none, and then a value that may be base64 is an error.
+
+To give bare bytes no types at all was rejected. Programs that copy their own rows, as the manual allows, would fail on `done` and not on `riding`.
 
 ## Cost
-One frame for each table on each connection, and again after a change of types.
+A hash and a cache line for each read, which was not timed. A bare copy that is kept while some hundred thousand other rows are read, or one row cut out of a list, can now fail to decode. `Row.Clone` has no such limit.
 
 ## Test
-`TestARowOfATableThatThisProcessNeverReadGetsNoOtherTablesTypes`.
-
-## Still open
-The row of a store that was never read. `TestBareBytesOfAnUnreadStoreGetNoLookalikesTypes` is expected to fail.
+`TestBareBytesOfAnUnreadStoreGetNoLookalikesTypes`, which was an expected failure, `TestARowOfATableThatThisProcessNeverReadGetsNoOtherTablesTypes` and `TestACopyIsKnownByItsBytesAmongManyOtherReads`.

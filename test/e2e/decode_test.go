@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/jackc/pgx/v5/pgtype"
 )
 
@@ -72,9 +71,12 @@ func TestDecodeTellsTextFromBytea(t *testing.T) {
 	})
 	judge(before, err)
 	judge(before.Clone(), err)
-	// Its bare bytes may now be of either type.
-	check(t, misfit[struct{ Status string }](freshet.Row(string(before)), "bare copy"))
-	check(t, misfit[struct{ Status []byte }](freshet.Row(string(before)), "bare copy"))
+	judge(freshet.Row(string(before)), err)
+	// Once the new type has given the same bytes, they may be of either.
+	c.shards[0].exec("UPDATE trips SET status = decode('done', 'base64')")
+	c.follows("trips:1", want)
+	check(t, misfit[struct{ Status string }](freshet.Row(string(before)), "bare bytes"))
+	check(t, misfit[struct{ Status []byte }](freshet.Row(string(before)), "bare bytes"))
 }
 
 func TestDecodeDoesNotGuessWhileShardsDifferOnBytea(t *testing.T) {
@@ -99,8 +101,8 @@ func TestARowOfATableThatThisProcessNeverReadGetsNoOtherTablesTypes(t *testing.T
 		CREATE TABLE others (id bigint PRIMARY KEY, seal text, motto bytea)`, "trips, others"))
 	c.follows("trips:1", `{"id":1,"seal":"","motto":""}`)
 	other := freshet.Row(`{"id":1,"seal":"done","motto":"ZG9uZQ=="}`)
-	check(t, misfit[struct{ Seal []byte }](other, "bare copy"))
-	check(t, misfit[struct{ Motto string }](other, "bare copy"))
+	check(t, misfit[struct{ Seal []byte }](other, "without types"))
+	check(t, misfit[struct{ Motto string }](other, "without types"))
 }
 
 func TestBareBytesOfAnUnreadStoreGetNoLookalikesTypes(t *testing.T) {
@@ -110,5 +112,5 @@ func TestBareBytesOfAnUnreadStoreGetNoLookalikesTypes(t *testing.T) {
 	c.follows("trips:1", `{"id":1,"lookalike":""}`)
 	// In the other store the column is text.
 	got, err := freshet.Decode[struct{ Lookalike []byte }](freshet.Row(`{"id":1,"lookalike":"done"}`), nil)
-	knownbug.Expect(t, "D213", complain(err != nil || string(got.Lookalike) == "done", "the text done came out as %v", got))
+	check(t, complain(err != nil || string(got.Lookalike) == "done", "the text done came out as %v", got))
 }

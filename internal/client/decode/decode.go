@@ -76,7 +76,7 @@ func (d *decoder) decode(text []byte, of column.Type, v reflect.Value) error {
 	case text[0] != '"' || d.reads == 0 || other == 0:
 		return d.value(text, of, v)
 	case other != of.Kinds:
-		return errors.New("its type is being changed to or from bytea, or differs between shards, or between tables that a bare copy of a row may be from")
+		return errors.New("its type is being changed to or from bytea, or differs between shards, or between the reads that gave these bare bytes")
 	case other == column.Bytes:
 		return fmt.Errorf("a bytea does not fit %s; use []byte", v.Type())
 	}

@@ -15,35 +15,6 @@ var (
 	errJSONOrComposite = errors.New("the row came without types, and this value reads one way as JSON and another as a composite; " + keepTypes)
 )
 
-// Assume returns the type of a row that has lost its own, such as a copy. That is any of the known types which has all its columns,
-// or that of package freshettest, which has any.
-func Assume(row []byte, known []column.Type) (either column.Type) {
-	if IsList(row) {
-		row = skipSpace(row)[1:] // Its rows are all like the first.
-	}
-	if row = skipSpace(row); len(row) == 0 || row[0] != '{' {
-		return either
-	}
-	for _, candidate := range known {
-		switch fits := candidate.Kinds == column.Free || hasAllColumns(candidate, row); {
-		case fits && unknown(either):
-			either = candidate // Or would copy it
-		case fits:
-			either = either.Or(candidate)
-		}
-	}
-	return either
-}
-
-func hasAllColumns(t column.Type, row []byte) bool {
-	for members := (items{rest: row[1:], end: '}'}); members.next(); {
-		if _, has := t.Members[string(members.name)]; !has {
-			return false
-		}
-	}
-	return true
-}
-
 // member returns the type of an object's member.
 func member(of column.Type, name []byte) column.Type {
 	t, listed := of.Members[string(name)]

@@ -76,23 +76,6 @@ func TestNothingIsGuessedInARowWithoutTypes(t *testing.T) {
 	}
 }
 
-func TestACopyOfARowHasTheTypesOfEveryTableThatItMayBeFrom(t *testing.T) {
-	table := func(name string, kinds column.Kinds) column.Type {
-		return column.Type{Members: map[string]column.Type{"id": {Kinds: column.Plain}, name: {Kinds: kinds}}}
-	}
-	row, known := []byte(`{"id":1,"status":"done"}`), []column.Type{{}, table("status", column.Plain), table("photo", column.Bytes)}
-	var text struct{ Status string }
-	if err := decode.Typed(row, decode.Assume(row, known), &text); err != nil || text.Status != "done" {
-		t.Errorf("got %+v, %v", text, err)
-	}
-	known = append(known, table("status", column.Bytes))
-	for _, target := range []any{&text, new(struct{ Status []byte })} {
-		if err := decode.Typed(row, decode.Assume(row, known), target); err == nil {
-			t.Errorf("with two tables that differ, got %+v", target)
-		}
-	}
-}
-
 // model has the tags and the method that an HTTP API needs, beside those for its table.
 type model struct {
 	FareCents int `db:"fare_cents" json:"fareCents"`

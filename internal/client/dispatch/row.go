@@ -40,6 +40,7 @@ func identify(row column.Type) typeID {
 
 // labelled returns a copy of a row with its label. It uses buffer if that is large enough.
 func labelled(buffer, row []byte, key string, id typeID) (copied, grown []byte) {
+	handedOut.note(row, id)
 	size := len(row) + len(key) + trailerBytes
 	if buffer == nil {
 		fresh := make([]byte, size)
@@ -77,9 +78,16 @@ func Clone(row []byte) []byte {
 	return slices.Clip(slices.Clone(row[:cap(row)]))[:len(row)]
 }
 
-// KnownTypes returns the types of all tables in the stores that this process has read. The caller must not change them.
-func KnownTypes() []column.Type {
+// Recall returns the type with which this process has lately read these very bytes, or the zero Type.
+func Recall(row []byte) (either column.Type) {
+	ids := handedOut.find(row)
 	knownTypes.RLock()
 	defer knownTypes.RUnlock()
-	return knownTypes.list
+	if len(ids) == 1 {
+		return knownTypes.list[ids[0]] // Or would copy it
+	}
+	for _, id := range ids {
+		either = either.Or(knownTypes.list[id])
+	}
+	return either
 }
