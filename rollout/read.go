@@ -123,7 +123,7 @@ func (r read[Answer]) fallBack(ctx context.Context, s *session, failure error) (
 }
 
 func (r read[Answer]) serveFromQuery(ctx context.Context, s *session, parts []token.Part, movedBack bool) (Answer, error) {
-	ahead := movedBack || s.justLeftFreshet() || slices.ContainsFunc(parts, s.recent)
+	ahead := movedBack || s.past == token.Unknown || s.justLeftFreshet() || slices.ContainsFunc(parts, s.recent)
 	if len(parts) == 0 {
 		r.fromQuery.Add(1)
 		return r.queryFor(ctx, s, ahead)
@@ -160,7 +160,8 @@ func (r read[Answer]) queryFor(ctx context.Context, s *session, ahead bool) (Ans
 	if err != nil {
 		return answer, err
 	}
-	if ahead {
+	// An unknown past needs no note until the session is to return to the replicas.
+	if ahead && (s.past != token.Unknown || server.heeded.Load()) {
 		s.note(token.FromPrimary)
 	}
 	// Mere shadowing must not slow the session's other reads.

@@ -237,10 +237,14 @@ func status(t *testing.T, r *rollout.Rollout, token string, query func(context.C
 
 func TestAnotherStoresPartsAskNothingOfARollout(t *testing.T) {
 	_, r := start(t, rollout.Options{Share: rollout.Ready})
-	for token, want := range map[string]string{
+	var noted token.Session
+	noted.Note(0, token.FromPrimary, time.Unix(1, 0))
+	noted.Note(0, token.CaughtUp, time.Unix(1, 0))
+	for part, want := range map[string]string{
 		"f1.0.100001.3753688898.9000000001000000": "Freshet", "f1.0.100001.3753688899.9000000001000000": "primary",
 		"f1.0.100001.3753688898.9001000001000000": "replica", "f1.0.100001.3753688899.9001000001000000": "replica",
 	} {
+		token := part + "," + noted.Text()
 		// Until the primary has answered, any part may be this store's.
 		got, _ := status(t, r, token, server)
 		for began := time.Now(); got != want && time.Since(began) < 10*time.Second; time.Sleep(time.Millisecond) {

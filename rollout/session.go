@@ -22,6 +22,7 @@ type session struct {
 	store  keyspace.Badge
 	notes  token.Notes
 	mark   []byte
+	past   token.Past
 }
 
 // sessionOf returns nil if the read has no session, or the Rollout can only compare.
@@ -31,7 +32,10 @@ func (r *Rollout) sessionOf(ctx context.Context) *session {
 		return nil
 	}
 	tokens, store := token.InsidesFrom(ctx).Session, r.primaries.store(ctx)
-	s := &session{Rollout: r, reader: user.On(r.client), tokens: tokens, held: tokens.Begin(), store: store}
+	s := &session{Rollout: r, reader: user.On(r.client), tokens: tokens, store: store, past: tokens.Past()}
+	if s.past != token.Unused {
+		s.held = tokens.Begin()
+	}
 	s.notes, s.mark = tokens.Notes(store)
 	return s
 }

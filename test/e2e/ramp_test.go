@@ -142,7 +142,7 @@ func (s *rampStore) request(random *rand.Rand, user, process int, session *fresh
 
 // visit is one session of a user, whose requests mostly go to one process. The watcher of a quiet trip does not stay long.
 func visit(ctx context.Context, random *rand.Rand, stores [2]*rampStore, user int) (events []rampEvent) {
-	token, process, requests := "", random.IntN(rampProcesses), [...]int{300, 300, 40}[user%3]
+	token, process, requests := caughtUp(), random.IntN(rampProcesses), [...]int{300, 300, 40}[user%3]
 	for ; len(events) < requests && ctx.Err() == nil; time.Sleep(time.Duration(random.IntN(200)) * time.Millisecond) {
 		if random.IntN(10) == 0 {
 			process = random.IntN(rampProcesses)

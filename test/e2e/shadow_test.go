@@ -339,14 +339,22 @@ func TestASessionFallsBackBesideALongStatement(t *testing.T) {
 	knownbug.Expect(t, "long-statement", err)
 }
 
+// caughtUp returns the token of a session whose queries go to the replicas.
+func caughtUp() string {
+	var session token.Session
+	for _, source := range []token.Source{token.FromPrimary, token.CaughtUp} {
+		session.Note(0, source, time.Unix(1, 0))
+	}
+	return session.Text()
+}
+
 func TestAQueryShowsAWriteThatOnlyAClientWithNoRolloutMadeAndRead(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, solo.with(busySchema, busyTables))
-	app, session := applicationOn(t, c.shards[0].Primary()), c.client.NewSession()
-	elsewhere := freshettest.New(t).Client
+	app, elsewhere := applicationOn(t, c.shards[0].Primary()), freshettest.New(t).Client
 	reads := app.process(t, elsewhere, rollout.Options{MaxLag: time.Hour})
-	needsPrimary := func() (needs bool) {
-		resumed, err := elsewhere.ResumeSession(session.Token())
+	needsPrimary := func(held string) (needs bool) {
+		resumed, err := elsewhere.ResumeSession(held)
 		check(t, err)
 		eventually(t, func() error {
 			_, err := rollout.Get(freshet.WithSession(t.Context(), resumed), reads, "trips:1:1", func(ctx context.Context) (*busyTrip, error) {
@@ -357,15 +365,33 @@ func TestAQueryShowsAWriteThatOnlyAClientWithNoRolloutMadeAndRead(t *testing.T) 
 		})
 		return needs
 	}
-	c.shards[0].exec("UPDATE trips SET rev = rev + 1 WHERE id = 1")
-	var written string
-	check(t, app.QueryRow(t.Context(), "SELECT freshet.token('trips:1:1')").Scan(&written))
-	check(t, session.Add(written))
-	check(t, complain(needsPrimary(), "the write's own token leads to a replica"))
+	check(t, complain(!needsPrimary(caughtUp()), "a session that has done nothing needs the primary"))
 
-	eventually(t, func() error {
+	inGo := func(held string) (string, error) {
+		session := c.resume(held)
 		_, err := session.Get(t.Context(), "trips:1:1")
-		return errors.Join(err, complain(session.Token() == "", "the token is still %q", session.Token()))
-	})
-	knownbug.Expect(t, "Y301", complain(needsPrimary(), "within MaxLag of the write, the query may go to a replica"))
+		return session.Token(), err
+	}
+	inRESP := func(held string) (string, error) {
+		reply, err := call(c.nodes[0].addr, "FCALL_RO", "get", "1", "trips:1:1", held)
+		if err != nil {
+			return held, err
+		}
+		return reply[1], nil
+	}
+	for name, test := range map[string]struct {
+		held string
+		read func(string) (string, error)
+	}{"a new session": {"", inGo}, "one that had caught up": {caughtUp(), inGo}, "one of a Redis client": {caughtUp(), inRESP}} {
+		c.shards[0].exec("UPDATE trips SET rev = rev + 1 WHERE id = 1")
+		held := test.held + "," + pgtest.Value[string](t, c.shards[0].Primary(), "SELECT freshet.token('trips:1:1')")
+		check(t, complain(needsPrimary(held), "%s: the write's own token leads to a replica", name))
+		eventually(t, func() (err error) {
+			held, err = test.read(held)
+			return errors.Join(err, complain(!strings.Contains(held, "f1.0."), "the token is still %q", held))
+		})
+		if !needsPrimary(held) {
+			t.Errorf("%s: within MaxLag of the write, the query may go to a replica", name)
+		}
+	}
 }

@@ -36,6 +36,8 @@ const (
 )
 
 // salt has a random number in place of a time. It tells apart two sessions whose other notes are the same.
+//
+// It also says that the notes tell of all the session's reads. So a node, which sees notes only from a client that makes none, drops it.
 const salt = reported + 1
 
 // Notes has the time of each source's last answer, or zero.
@@ -72,12 +74,44 @@ func (s *Session) Notes(store keyspace.Badge) (notes Notes, mark []byte) {
 	return notes, mark
 }
 
+// Past is what a session can tell of its earlier reads and writes.
+type Past uint8
+
+// The pasts.
+const (
+	// Unknown is also that of a session that was resumed from the empty token, which may have shed a write a moment ago.
+	Unknown Past = iota
+	// Unused is that of a new session.
+	Unused
+	Noted
+)
+
+// Past returns the session's.
+func (s *Session) Past() Past {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.past()
+}
+
+func (s *Session) past() Past {
+	switch {
+	case s.reads == 0 && s.text() == "" && (s.held == nil || len(s.held.notes) == 0):
+		return Unused
+	case s.held != nil && slices.ContainsFunc(s.held.notes, isSalt):
+		return Noted
+	}
+	return Unknown
+}
+
 // Note records an answer.
 func (s *Session) Note(store keyspace.Badge, from Source, at time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if h := s.holdings(); !slices.ContainsFunc(h.notes, func(p Part) bool { return p.source() == salt }) {
-		h.addNotes(newNote(IncarnationOf(0)|Incarnation(salt), time.UnixMilli(rand.Int64N(int64(unread)))))
+	if past := s.past(); past != Noted {
+		s.holdings().addNotes(newNote(IncarnationOf(0)|Incarnation(salt), time.UnixMilli(rand.Int64N(int64(unread)))))
+		if past == Unknown {
+			s.held.addNotes(newNote(IncarnationOf(0)|Incarnation(FromPrimary), at))
+		}
 	}
 	s.held.addNotes(newNote(IncarnationOf(0)|Incarnation(store)<<sourceBits|Incarnation(from), at))
 }
@@ -107,12 +141,29 @@ func (n *Noting) Start(store func() keyspace.Badge) {
 	}
 }
 
-// Note notes a read or a write, if noting has started.
+// Note notes a read or a write, if noting has started or another client's rollout goes by the session's notes.
 func (n *Noting) Note(s *Session) {
 	if n != nil && n.store.Load() != nil {
 		s.NoteNow((*n.store.Load())(), FromPrimary)
+	} else if s.Past() == Noted {
+		s.NoteNow(0, FromPrimary)
 	}
 }
+
+// losesSalt reports whether a service that was sent one token, and answered with another, has read without making a note.
+func losesSalt(sent, next string) bool {
+	salted := func(text string) bool {
+		var h holdings
+		h.takeNotes(text)
+		return slices.ContainsFunc(h.notes, isSalt)
+	}
+	return salted(sent) && !salted(next)
+}
+
+func isSalt(p Part) bool { return p.IsSalt() }
+
+// IsSalt reports whether a part is the note that vouches for the others.
+func (p *Part) IsSalt() bool { return p.IsNote() && p.source() == salt }
 
 func newNote(name Incarnation, at time.Time) Part {
 	return Part{Shard: noteShard, Badge: keyspace.LeastBadge, Incarnation: name, Position: wal.Position{LSN: wal.LSN(at.UnixMilli())}, Key: []byte(NoKey)}

@@ -98,11 +98,15 @@ func (s *Session) Carry() Sent {
 // Add makes the session cover another token. After an error it is as it was.
 func (s *Session) Add(text string) error {
 	text, err := Join(text)
-	if err != nil || text == "" {
+	if err != nil {
 		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if text == "" {
+		s.reads++ // as a read elsewhere may have emptied it
+		return nil
+	}
 	if len(s.text())+len(text) >= MaxBytes && len(Merge(s.text(), text)) > MaxBytes {
 		return ErrTooLong
 	}
@@ -112,6 +116,9 @@ func (s *Session) Add(text string) error {
 
 // Return takes a token that has come over HTTP, in place of one from Carry. Unlike Add, it does not bring back a loss that was reported.
 func (s *Session) Return(sent Sent, next string) {
+	if losesSalt(sent.Text, next) {
+		s.NoteNow(0, FromPrimary)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.held != nil || next != "" {

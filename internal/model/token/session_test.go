@@ -2,6 +2,7 @@ package token_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -130,8 +131,9 @@ func BenchmarkSessionVisit(b *testing.B) {
 }
 
 func TestNotesReachOtherServicesButNoNode(t *testing.T) {
-	s, now := holding(t, at100), time.Now().Truncate(time.Millisecond)
+	s, now := new(token.Session), time.Now().Truncate(time.Millisecond)
 	s.Note(0x9000, token.FromPrimary, now)
+	s.Return(token.Sent{}, at100)
 	sent := s.Begin()
 	if s.Advance(sent, nil); sent.Text != at100 {
 		t.Errorf("a node got %q", sent.Text)
@@ -148,5 +150,28 @@ func TestALostPartThatIsAddedAgainIsReportedAgain(t *testing.T) {
 	s.Forget(s.Begin(), nil)
 	if err := s.Add(at100); err != nil || s.Text() != at100 {
 		t.Errorf("the session has %q, %v", s.Text(), err)
+	}
+}
+
+func TestOnlyASessionWithAnUnknownPastIsAheadInEveryStore(t *testing.T) {
+	for s, want := range map[*token.Session]bool{new(token.Session): false, holding(t, ""): true, holding(t, at100): true} {
+		past := s.Past()
+		s.NoteNow(0x9000, token.FromReplica)
+		if others, _ := s.Notes(0x9001); others[token.FromPrimary].IsZero() == want {
+			t.Errorf("with past %d, another store has the notes %v", past, others)
+		}
+	}
+}
+
+func TestAReadByAServiceThatMakesNoNotesIsNoted(t *testing.T) {
+	for _, dropsSalt := range []bool{false, true} {
+		s := new(token.Session)
+		s.NoteNow(0x9000, token.FromReplica)
+		sent := s.Carry()
+		parts, _ := token.Parse(nil, []byte(sent.Text))
+		s.Return(sent, string(token.Append(nil, slices.DeleteFunc(parts, func(p token.Part) bool { return dropsSalt && p.IsSalt() }))))
+		if notes, _ := s.Notes(0x9000); notes[token.FromPrimary].IsZero() == dropsSalt {
+			t.Errorf("the salt was dropped: %t; the notes are %v", dropsSalt, notes)
+		}
 	}
 }
