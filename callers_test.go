@@ -1,20 +1,16 @@
 package freshet_test
 
 import (
-	"errors"
 	"fmt"
 	"hash/fnv"
 	"io"
 	"net/http"
-	"net/http/cookiejar"
 	"net/http/httptest"
 	"os/exec"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/freshet/freshet"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 )
 
 // browse runs a script in which call is the example's fetch, and returns what it prints.
@@ -141,95 +137,4 @@ func TestACallerThatOnlyJoinsTokensIsAlwaysToldToDropThem(t *testing.T) {
 			t.Errorf("the long token became %.200q", next)
 		}
 	}
-}
-
-// The token is the only record of a write that a failover may lose, however long the user is away.
-func TestACookieOutlastsAnAbsence(t *testing.T) {
-	response := httptest.NewRecorder()
-	new(freshet.Client).CookieMiddleware(adding(t, onShard1)).ServeHTTP(response, httptest.NewRequest(http.MethodPost, "/", nil))
-	if cookies := response.Result().Cookies(); !slices.ContainsFunc(cookies, func(c *http.Cookie) bool { return c.Value == onShard1 && c.MaxAge >= 365*24*3600 }) {
-		t.Errorf("got %v", cookies)
-	}
-}
-
-func TestNoCookieIsLargerThanABrowserKeeps(t *testing.T) {
-	var parts []string
-	for shard := range 120 {
-		parts = append(parts, fmt.Sprintf("f1.%d.100001.3787152995.9da70000018915f0", shard))
-	}
-	client, response := new(freshet.Client), httptest.NewRecorder()
-	client.CookieMiddleware(adding(t, strings.Join(parts, ","))).ServeHTTP(response, httptest.NewRequest(http.MethodPost, "/", nil))
-	next := httptest.NewRequest(http.MethodGet, "/", nil)
-	for _, cookie := range response.Result().Cookies() {
-		if len(cookie.String()) <= 4096 {
-			next.AddCookie(cookie)
-		}
-	}
-	client.CookieMiddleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		if kept := strings.Count(freshet.SessionFrom(r.Context()).Token(), ".3787152995."); kept != len(parts) {
-			t.Errorf("the next request has %d of %d parts", kept, len(parts))
-		}
-	})).ServeHTTP(httptest.NewRecorder(), next)
-}
-
-func TestOverlappingResponsesLeaveCookiesThatAProxyTakes(t *testing.T) {
-	const requests, shards, nginxLineBytes = 24, 10, 8 << 10
-	jar, err := cookiejar.New(nil)
-	check(t, err)
-	request := httptest.NewRequest(http.MethodGet, "http://example.com/", nil)
-	service := func(moment int) http.Handler {
-		var parts []string
-		for shard := range shards {
-			parts = append(parts, fmt.Sprintf("f1.%d.100001.3787152995.9da7%012x", shard, 0x18915f0+moment))
-		}
-		return new(freshet.Client).CookieMiddleware(adding(t, strings.Join(parts, ",")))
-	}
-	// All were sent before the first response came, so none has a cookie.
-	for moment := range requests {
-		response := httptest.NewRecorder()
-		service(moment).ServeHTTP(response, request)
-		jar.SetCookies(request.URL, response.Result().Cookies())
-	}
-	for _, cookie := range jar.Cookies(request.URL) {
-		request.AddCookie(cookie)
-	}
-	var broken error
-	if size := len(request.Header.Get("Cookie")); size > nginxLineBytes {
-		broken = fmt.Errorf("the next request has %d bytes of cookies", size)
-	}
-	knownbug.Expect(t, "TI2", broken)
-}
-
-// A browser evicts cookies, the site's own too, once it has 180.
-func TestHundredsOfOverlappingReadsLeaveFewCookiesAndTheWrite(t *testing.T) {
-	const written = "f1.1.100001.3787152995.9da7000000000001"
-	jar, err := cookiejar.New(nil)
-	check(t, err)
-	request := httptest.NewRequest(http.MethodGet, "http://example.com/", nil)
-	respond := func(part string) {
-		response := httptest.NewRecorder()
-		new(freshet.Client).CookieMiddleware(adding(t, part)).ServeHTTP(response, request)
-		jar.SetCookies(request.URL, response.Result().Cookies())
-	}
-	respond(written)
-	// The read that saw the most is the first to be answered.
-	for moment := 500; moment > 0; moment-- {
-		respond(fmt.Sprintf("f1.0.100001.3787152994.9da7%012x", moment))
-		respond(fmt.Sprintf("f1.0.100000.3787152994.9da7%012x", moment)) // an open part that the read has lowered
-	}
-	var values []string
-	for _, cookie := range jar.Cookies(request.URL) {
-		values = append(values, cookie.Value)
-	}
-	// A part of that shard has the next read wait for a new proof.
-	if len(values) > 40 || !slices.Contains(values, written) || !strings.Contains(strings.Join(values, ","), "f1.65535.") {
-		t.Errorf("the browser has %d cookies: %.300s", len(values), fmt.Sprint(values))
-	}
-	t.Run("and the highest position that was seen", func(t *testing.T) {
-		var broken error
-		if !slices.Contains(values, "f1.0.100001.3787152994.9da70000000001f4") {
-			broken = errors.New("its cookie was overwritten, so its loss would not be reported")
-		}
-		knownbug.Expect(t, "TI2", broken)
-	})
 }

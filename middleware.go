@@ -24,6 +24,9 @@ const replacesHeader = "Freshet-Token-Replaces"
 // A script cannot otherwise see a redirect, or the token in it.
 const locationHeader = "Freshet-Location"
 
+// maxRepeatedBytes is the longest token that a browser gets in both a cookie and a header. Nginx takes 4 KB of headers, which one of 64 shards nearly fills.
+const maxRepeatedBytes = 1 << 10
+
 type sessionKey struct{}
 
 // WithSession returns a context that carries a session.
@@ -166,6 +169,11 @@ func (w *tokenWriter) stamp() {
 	text := w.session.tokens().Carry().Text
 	if w.setsCookies {
 		w.replaceCookies(text)
+		if _, asked := w.request.Header[TokenHeader]; !asked && len(text) > maxRepeatedBytes {
+			header.Del(TokenHeader)
+			header.Del(replacesHeader)
+			return
+		}
 	}
 	if text != "" && mayBeShared(w.request.Method, header) {
 		text = token.WithoutKeys(text)

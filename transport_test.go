@@ -21,10 +21,6 @@ import (
 type rides struct {
 	*freshet.Client
 	polled, release chan struct{}
-	// recent begins the part that only cookies may add.
-	recent string
-	// second is the token of a second write. Cookies have one name for one position, so for them it is another.
-	second string
 }
 
 func newRides(t *testing.T) *rides {
@@ -33,7 +29,7 @@ func newRides(t *testing.T) *rides {
 		answer.Token = nil
 		return true
 	})
-	return &rides{c.connect(freshet.Options{}), make(chan struct{}), make(chan struct{}), "none", onShard1}
+	return &rides{c.connect(freshet.Options{}), make(chan struct{}), make(chan struct{})}
 }
 
 func (s *rides) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -41,8 +37,6 @@ func (s *rides) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch r.URL.Path {
 	case "/write":
 		_ = session.Add(onShard1)
-	case "/rewrite":
-		_ = session.Add(s.second)
 	case "/poll":
 		_, _ = session.Get(r.Context(), "t:1")
 	case "/slow":
@@ -59,14 +53,14 @@ func (s *rides) overlap(t *testing.T, fetch func(path string) func() string) {
 	fetch("/write")()
 	slow := fetch("/slow")
 	<-s.polled
-	fetch("/rewrite")()
+	fetch("/write")()
 	close(s.release)
 	slow()
-	if got, _, _ := strings.Cut(fetch("/token")(), ","+s.recent); got != s.second {
+	if got := fetch("/token")(); got != onShard1 {
 		t.Errorf("after the write the caller sent %q", got)
 	}
 	fetch("/poll")()
-	if got, _, _ := strings.Cut(fetch("/token")(), s.recent); got != "" {
+	if got := fetch("/token")(); got != "" {
 		t.Errorf("the caller still sends %q, which the service has done with", got)
 	}
 }
@@ -107,7 +101,6 @@ func TestAPollThatOverlapsAWriteDoesNotLoseItsToken(t *testing.T) {
 	}
 	t.Run("with cookies, at a gateway", func(t *testing.T) {
 		s := newRides(t)
-		s.recent, s.second = "f1.65535.", "f1.1.1.1.b8"
 		jar, err := cookiejar.New(nil)
 		check(t, err)
 		gateway := s.CookieMiddleware(httputil.NewSingleHostReverseProxy(serve(t, s.Middleware(s))))

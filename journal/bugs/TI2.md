@@ -1,4 +1,4 @@
-# TI2: the cookies of overlapping responses lock a browser out (open for writes)
+# TI2: the cookies of overlapping responses lock a browser out (open across many processes)
 
 ## Found by
 An independent tester (a model).
@@ -10,20 +10,28 @@ A page made 24 requests at once, each of which read live rows on 10 shards. The 
 Each response sets a cookie of a new name with its whole token, and nothing bounds their sum. Only the middleware removes them, and no request reaches it any more. Since TB8 they last 400 days.
 
 ## Fix
-[G301](G301.md) bounds the cookies of reads. Two things are left. Each overlapping write still takes a cookie, since only that can report its loss.
-And two overlapping reads share a name once in 32 times, so the loss of what only the first saw can go unreported. No set of names is both bounded and safe from that, since responses do not know of each other.
+[G301](G301.md)'s first fix gave reads 32 names to share. One response could then overwrite another's higher position, whose loss went unreported, and a slow one could remove a cookie that a later one had set again. Writes still added up.
+
+Now no name gets two sets of positions, and the merging that a browser cannot do is done in the process. It remembers for 5 s what it has sent a browser and not had back. Each new cookie has all of that, and removes the last eight.
+With a cookie for each response, a burst that arrives in any order would leave one in nine, each nearly whole. So responses leave in batches, 50 ms apart, and a batch has one cookie.
+
+A browser is known by its address, agent and other cookies. If it has none, only positions on the same logs are merged, so a stranger's shard never enters its token.
+
+Two other ways to be locked out were found meanwhile. Nginx answers 502 to over 4 KB of headers. A cookie for each part passed that at about 20 shards, and so did the removal of 50 cookies, which therefore never went.
+A response now has one cookie of positions and at most 16 removals, and does not repeat a long token in its header.
+
+## Still open
+Processes do not know of each other. Two of them that get the same request and see positions 100 and 200 must use two names, or the order of their responses decides which is left. So n of them leave n cookies.
+Neither can refuse, since each sees just what it would if its request were the only one. That takes state which all of an application's processes share, and the nodes keep none for sessions.
 
 These were thought through, and not built:
 
-- Naming a cookie by its content, or setting only what the request lacked. One response could then remove a position that another still relies on: the case in the comment of `token.Session`.
-  And responses that saw different positions would still add up.
-- A fixed number of names. A slow read would overwrite a write's token.
-- A short life for what came only from reads, so that an overflow ends by itself. A gateway cannot tell from a token which parts are writes, and a short life for those is TB8 again.
-  A part's *log* does say whether it came from `freshet.token`. But a session that only saw a lost write is promised `LOST` too, and would miss it once its cookie had expired. And overlapping responses would each still repeat the writes.
-- Having the middleware remember each browser's recent cookies, and merge them. That needs state in the service, and fails where responses arrive out of order.
+- Rounding positions up, so that overlapping responses write the same value. An idle user would get `LOST` at any failover or crash.
+- A short life for what came only from reads, so that an overflow ends by itself. A user who stays away for longer would miss the report.
 
 ## Cost
-None.
+An overlapping response that has a new position waits for up to 50 ms. Reads of changed rows at many processes add up again, as writes do.
 
 ## Test
-`TestOverlappingResponsesLeaveCookiesThatAProxyTakes`, whose parts are those of writes, is expected to fail. So is the last step of G301's test.
+`TestOverlappingResponsesLeaveEveryPositionInCookiesThatAProxyTakes`, `TestAHundredCookiesGoInResponsesThatAProxyTakes` and `TestAPollThatOverlapsAWriteDoesNotLoseItsToken`.
+`TestOverlappingResponsesOfManyProcessesLeaveCookiesThatAProxyTakes` is expected to fail.

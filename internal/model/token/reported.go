@@ -37,6 +37,9 @@ func (h *holdings) noteReported(sent string, next []byte) {
 	}
 }
 
+// IsReport reports whether a part is the note of a loss that was reported.
+func (p *Part) IsReport() bool { return p.IsNote() && isReport(*p) }
+
 func isReport(note Part) bool { return note.source() == reported }
 
 // openReported makes each part that was reported an open one, which asks for all that has survived, and is never lost.
