@@ -22,8 +22,11 @@ type Loss struct {
 	Through trips.Rev
 }
 
-// Failover is a promotion that took place between two times.
-type Failover struct{ After, Before Time }
+// Failover is a promotion that took place in a shard between two times.
+type Failover struct {
+	Shard         int
+	After, Before Time
+}
 
 type datedLoss struct {
 	Loss
@@ -64,7 +67,7 @@ func (c *Checker) FailedOver(f Failover, lost []Loss) {
 	}
 }
 
-// ToldLost notes that a read was answered with LOST. A token may point past its write, so any failover explains that.
+// ToldLost notes that a read was answered with LOST. A token may point past its write, so any failover of its shard explains that.
 func (c *Checker) ToldLost(r Read) {
 	if !c.Lossy {
 		return
@@ -73,8 +76,8 @@ func (c *Checker) ToldLost(r Read) {
 	ls.mu.Lock()
 	ls.told[r.Session] = append(ls.told[r.Session], r)
 	ls.mu.Unlock()
-	c.suspect(suspect{FalseLoss, c.describeRead(r, "LOST, before any failover"), r.End, func() bool {
-		return slices.ContainsFunc(ls.failovers, func(f Failover) bool { return f.After <= r.End })
+	c.suspect(suspect{FalseLoss, c.describeRead(r, "LOST, before any failover of its shard"), r.End, func() bool {
+		return slices.ContainsFunc(ls.failovers, func(f Failover) bool { return f.Shard == c.Share.Shard(r.Key) && f.After <= r.End })
 	}})
 }
 

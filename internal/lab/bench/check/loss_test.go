@@ -12,7 +12,7 @@ import (
 // failOver reports a promotion of the last 100 ms, which kept one rev of the row.
 func (s *story) failOver(kept trips.Rev) {
 	newest, _ := s.Newest(s.key)
-	s.FailedOver(Failover{s.now - 100*ms, s.wait(ms)}, []Loss{{s.key, s.versions[kept], newest.Rev}})
+	s.FailedOver(Failover{After: s.now - 100*ms, Before: s.wait(ms)}, []Loss{{s.key, s.versions[kept], newest.Rev}})
 }
 
 func (s *story) tell(by Session) {
@@ -32,7 +32,7 @@ func TestOnlyWhatTheStoreLostIsExcused(t *testing.T) {
 		"the survivor, before the loss":     {func(s *story) { s.read(NoSession, 2); s.wait(time.Second); s.failOver(2) }, stale},
 		"the survivor, after a new write":   {func(s *story) { s.failOver(2); s.write(alice); s.wait(Bound); s.read(NoSession, 2) }, stale},
 		"an old row, with no failover":      {func(s *story) { s.read(NoSession, 2) }, stale},
-		"an old row, with nothing lost":     {func(s *story) { s.FailedOver(Failover{0, s.now}, nil); s.read(NoSession, 2) }, stale},
+		"an old row, with nothing lost":     {func(s *story) { s.FailedOver(Failover{Before: s.now}, nil); s.read(NoSession, 2) }, stale},
 		"older than the survivor":           {func(s *story) { s.failOver(2); s.read(NoSession, 1) }, stale},
 		"older, much later":                 {func(s *story) { s.failOver(2); s.Sweep(s.wait(time.Minute)); s.read(NoSession, 1) }, stale},
 		"the lost row, within the bound":    {func(s *story) { s.failOver(2); s.read(NoSession, 3) }, nil},
@@ -41,6 +41,7 @@ func TestOnlyWhatTheStoreLostIsExcused(t *testing.T) {
 		"a writer who was told too late":    {func(s *story) { s.failOver(2); s.read(alice, 2); s.tell(alice) }, []Promise{ReadYourWrites}},
 		"a reader who was not told":         {func(s *story) { s.failOver(2); s.tell(alice); s.read(bob, 2) }, []Promise{MonotonicReads}},
 		"LOST, long before the failover":    {func(s *story) { s.tell(alice); s.wait(time.Second); s.failOver(2) }, []Promise{FalseLoss}},
+		"LOST, after another shard's":       {func(s *story) { s.FailedOver(Failover{Shard: 1, Before: s.now}, nil); s.tell(alice) }, []Promise{FalseLoss}},
 		"a loss where none may be (quorum)": {func(s *story) { s.Lossy = false; s.failOver(2); s.read(NoSession, 2) }, stale},
 	} {
 		t.Run(name, func(t *testing.T) {

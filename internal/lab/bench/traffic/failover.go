@@ -111,7 +111,7 @@ func (g *Generator) survey(ctx context.Context, r *term, successor string) error
 			lost = append(lost, check.Loss{Key: key, Kept: sent[kept], Through: sent[0].Rev})
 		}
 	}
-	g.Checker.FailedOver(check.Failover{After: r.routed - routeLag, Before: g.Now()}, lost)
+	g.Checker.FailedOver(check.Failover{Shard: g.Share.Shard(r.writes[0].key), After: r.routed - routeLag, Before: g.Now()}, lost)
 	return nil
 }
 
