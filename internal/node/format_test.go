@@ -11,8 +11,9 @@ import (
 	"github.com/freshet/freshet/internal/protocol"
 )
 
-var update = flag.Bool("update", false, "add the messages' new fields to "+fieldsFile)
+var update = flag.Bool("update", false, "for a release, put the messages' fields in "+fieldsFile)
 
+// fieldsFile has the fields of the last release.
 const fieldsFile = "testdata/fields.txt"
 
 // Nodes match fields by name and kind. One that is renamed, retyped or removed would be zero to the release before.
@@ -21,7 +22,8 @@ func TestMessagesKeepTheFieldsThatTheReleaseBeforeReads(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	listed, present := strings.Split(strings.TrimSpace(string(text)), "\n"), codec.New[protocol.Message]().Fields()
+	messages := codec.New[protocol.Message]()
+	listed, present := strings.Split(strings.TrimSpace(string(text)), "\n"), messages.Fields()
 	for _, field := range listed {
 		if !slices.Contains(present, field) {
 			t.Errorf("%q is gone. Bring it back, or, if no release from peer.OldestFormat on relies on it, delete its line in %s", field, fieldsFile)
@@ -33,9 +35,7 @@ func TestMessagesKeepTheFieldsThatTheReleaseBeforeReads(t *testing.T) {
 		}
 		return
 	}
-	for _, field := range present {
-		if !slices.Contains(listed, field) {
-			t.Errorf("%q is new. If zero is safe from a node that lacks it (see internal/cluster/peer/format.go), run: go test ./internal/node -update", field)
-		}
+	for _, field := range messages.Needed(listed) {
+		t.Errorf("%q is new, and the last release would discard each message that sets it; see internal/cluster/peer/format.go", field)
 	}
 }

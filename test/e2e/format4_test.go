@@ -14,7 +14,7 @@ import (
 	"github.com/freshet/freshet/internal/postgres/setup"
 )
 
-// format4Release may name def741c's program. Without it, this one stands in for its nodes.
+// format4Release may name def741c's program, as it does in CI. Without it, this one stands in for its nodes.
 var format4Release = os.Getenv("FRESHET_FORMAT4_RELEASE")
 
 // The steps are the changelog's.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -146,10 +147,23 @@ func (p *plan) fields() (fields []field) {
 
 // Fields lists each field's path and kind, in sorted lines that are equal where fields match.
 func (c *Codec[T]) Fields() []string {
-	return slices.Sorted(slices.Values(lines("", c.plan.fields())))
+	return slices.Sorted(maps.Keys(lines("", c.plan.fields(), func(string) bool { return true })))
 }
 
-func lines(path string, fields []field) (all []string) {
+// Needed lists the fields that a receiver with only the known Fields cannot pass over.
+func (c *Codec[T]) Needed(known []string) (needed []string) {
+	isKnown := func(line string) bool { return slices.Contains(known, line) }
+	for line, f := range lines("", c.plan.fields(), isKnown) {
+		if !f.Ignorable && !isKnown(line) {
+			needed = append(needed, line)
+		}
+	}
+	return needed
+}
+
+// lines describes some fields, and the parts of those that it may enter.
+func lines(path string, fields []field, enter func(line string) bool) map[string]field {
+	all := map[string]field{}
 	for _, f := range fields {
 		line := fmt.Sprint(strings.TrimPrefix(path+f.Name, "."), " ", f.Kind)
 		if f.Length > 0 {
@@ -159,7 +173,9 @@ func lines(path string, fields []field) (all []string) {
 		if f.Kind != "ptr" {
 			inner += "[]"
 		}
-		all = append(append(all, line), lines(inner, f.Of)...)
+		if all[line] = f; enter(line) {
+			maps.Copy(all, lines(inner, f.Of, enter))
+		}
 	}
 	return all
 }

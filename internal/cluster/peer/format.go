@@ -6,7 +6,7 @@ package peer
 //
 //   - A new field or message. Let zero mean what the release before does. If the rest of the message is true without
 //     the field, tag it `codec:"ignorable"`. Otherwise set it only under a new setting, or where no read needs the
-//     message. Then run go test ./internal/node -update.
+//     message, and add its line to internal/node/testdata/fields.txt. For a release, run go test ./internal/node -update.
 //   - A new setting, or any field of etcd's spec. Give it omitzero, and leave it zero until the operator uses it,
 //     since a node that meets an unknown one stops serving.
 //   - A new field in another etcd record, or a new key. An older node ignores both, and drops the field when it

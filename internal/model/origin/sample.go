@@ -212,7 +212,7 @@ type Table struct {
 	// Types are the oids of the user-defined types that its key and cached columns are made of.
 	Types []uint32
 	// Source is the configured relation's name. A keeper of an earlier release leaves it empty.
-	Source string
+	Source string `codec:"ignorable"`
 }
 
 // Followed reports whether the table's changes must be read. One with a Problem keeps its Plan if

@@ -19,7 +19,7 @@ import (
 const changeTimeout = time.Second
 
 // CheckChange asks the servers whether a change of the store's description is a slip that would
-// stop reads: one that takes a working primary out of service, lists it under another shard, or leaves buckets with no shard.
+// stop reads: one that takes a working primary out of service, lists it under another shard or with a login that it refuses, or leaves buckets with no shard.
 func CheckChange(ctx context.Context, was, next config.Spec, password func(url string) string) error {
 	if err := checkNumbers(ctx, was, next, password); err != nil {
 		return err
@@ -34,11 +34,26 @@ func CheckChange(ctx context.Context, was, next config.Spec, password func(url s
 		leaving := slices.DeleteFunc(inService(was, s, password), func(t postgres.Target) bool {
 			return slices.ContainsFunc(staying, func(other postgres.Target) bool { return other.Config().URL == t.Config().URL })
 		})
+		if len(leaving) == len(inService(was, s, password)) {
+			if err := checkLogin(ctx, staying); err != nil {
+				return err
+			}
+		}
 		// If another member is a primary too, the one that leaves was deposed, or promoted by mistake.
 		if i := slices.IndexFunc(ask(ctx, leaving), answer.isPrimary); i >= 0 &&
 			!slices.ContainsFunc(ask(ctx, staying), answer.isPrimary) {
 			return fmt.Errorf("%s answers as the primary, and no other member does; promote another first, or stop it", leaving[i])
 		}
+	}
+	return nil
+}
+
+// checkLogin asks the members of a shard whose URLs all change.
+func checkLogin(ctx context.Context, members []postgres.Target) error {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	if refusal := tryLogin(ctx, "doctor", members).Refusal; refusal != nil {
+		return fmt.Errorf("%w; for a new role, first run the output of freshet setup with the new file", refusal)
 	}
 	return nil
 }

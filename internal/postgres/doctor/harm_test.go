@@ -1,12 +1,14 @@
 package doctor
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 )
@@ -82,6 +84,23 @@ func TestAChangeMayNotListAShardUnderAnotherNumber(t *testing.T) {
 		})
 	}
 	shardtest.Must(t, change(lone, spec))
+}
+
+func TestAChangeMayNotGiveAShardALoginThatItRefuses(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{})
+	next := with(shard, func(s *config.Shard) {
+		s.Members[0].URL = strings.Replace(s.Members[0].URL, "//"+pgshard.TierRole, "//second", 1)
+	})
+	change := func() error { return CheckChange(t.Context(), shard.Spec, next, func(string) string { return "" }) }
+	isRefused := func(reason string) {
+		shardtest.Await(t, reason, func() bool { return strings.Contains(fmt.Sprint(change()), reason) })
+	}
+	isRefused(`role "second" does not exist`)
+	shard.Exec("CREATE ROLE second LOGIN REPLICATION")
+	isRefused("first run the output of freshet setup")
+	shard.Exec("GRANT " + pgshard.TierRole + " TO second")
+	shardtest.Await(t, "the change", func() bool { return change() == nil })
 }
 
 func TestAReplicaOfATimelineWithNoPrimaryIsNamed(t *testing.T) {

@@ -17,8 +17,8 @@ var ErrWritten = errors.New("a write was committed")
 
 var errBeganEarlier = errors.New("a transaction was committed whose start has not been read")
 
-// statisticsFiles are the first files of pg_statistic, pg_statistic_ext_data and their TOAST tables. No other table ever gets these numbers.
-var statisticsFiles = []uint32{2619, 2840, 3429, 3430}
+// statisticsOIDs are those of pg_statistic, pg_statistic_ext_data and their TOAST tables.
+var statisticsOIDs = []uint32{2619, 2840, 3429, 3430}
 
 // Audit reads a deposed primary's log past its fork, to show that it has committed no write there. ANALYZE and a rollback
 // end a transaction as a write does, so no snapshot can show that.
@@ -30,6 +30,8 @@ type Audit struct {
 	firstWhole origin.XID
 	// writers has the open transactions that have written.
 	writers map[origin.XID]bool
+	// statistics describes statisticsOIDs in the shard's database. Giving one a new file counts as a write.
+	statistics []storage
 }
 
 // Extend returns nil if no write's commit lies between the fork and the end of the log that a sample shows.
@@ -39,7 +41,8 @@ func (a *Audit) Extend(ctx context.Context, target postgres.Target, sample *orig
 	case a.next != 0:
 		err = a.read(ctx, target, sample, newLogReader(a.next, sample.Segment))
 	default:
-		err = errBeganEarlier
+		a.statistics, err = describeStatistics(ctx, target)
+		err = cmp.Or(err, errBeganEarlier)
 		for from := fileBefore(a.Fork, sample.Segment); errors.Is(err, errBeganEarlier) && from+farLog >= a.Fork; from = fileBefore(from, sample.Segment) {
 			log := newLogReader(from, sample.Segment)
 			log.seeking, a.firstWhole, a.writers = true, 0, map[origin.XID]bool{}
@@ -51,6 +54,15 @@ func (a *Audit) Extend(ctx context.Context, target postgres.Target, sample *orig
 		return fmt.Errorf("audit of %s: %w", target, cmp.Or(context.Cause(ctx), err))
 	}
 	return nil
+}
+
+func describeStatistics(ctx context.Context, target postgres.Target) ([]storage, error) {
+	conn, err := target.Connect(ctx, postgres.ConnOptions{Purpose: postgres.Survey})
+	if err != nil {
+		return nil, err
+	}
+	defer postgres.Close(conn)
+	return describe(ctx, conn, statisticsOIDs)
 }
 
 func (a *Audit) read(ctx context.Context, target postgres.Target, sample *origin.Sample, log *logReader) error {
@@ -73,7 +85,7 @@ func (a *Audit) note(r record) error {
 		a.firstWhole = cmp.Or(a.firstWhole, p.main.xid())
 	case r.manager == transactionManager && (op == commit || op == commitPrepared || op == abort || op == abortPrepared):
 		return a.end(r, p, r.end > a.Fork && (op == commit || op == commitPrepared))
-	case r.xid != 0 && r.writes(p):
+	case r.xid != 0 && a.writes(r, p.file):
 		if a.writers[r.xid] = true; len(a.writers) > maxOpen {
 			return errTooManyOpen
 		}
@@ -97,10 +109,9 @@ func (a *Audit) end(r record, p payload, counts bool) error {
 	return nil
 }
 
-// writes reports whether a record may change a row of any table but the planner's statistics.
-func (r record) writes(p payload) bool {
-	if r.changesRows() {
-		return !slices.Contains(statisticsFiles, p.file.Number)
-	}
-	return !slices.Contains([]manager{logManager, transactionManager, storageManager, standbyManager, heap2Manager, heapManager, btreeManager}, r.manager)
+// writes reports whether a record may change a row that the shard's database sees, other than the planner's statistics.
+func (a *Audit) writes(r record, f file) bool {
+	seen := f.Database == 0 || f.Database == a.statistics[0].File.Database
+	isStatistics := slices.ContainsFunc(a.statistics, func(s storage) bool { return s.File == f })
+	return r.changesRows() && seen && !isStatistics || r.manager >= firstCustomManager
 }

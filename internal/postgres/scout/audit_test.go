@@ -14,7 +14,7 @@ func TestAnAuditTellsWritesFromHousekeeping(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Async: true,
 		Settings: map[string]string{"wal_keep_size": "1GB", "max_prepared_transactions": "1", "autovacuum": "off"}})
-	shard.Exec("INSERT INTO trips SELECT generate_series(100, 5000); CREATE TABLE other (n int)")
+	shard.Exec("INSERT INTO trips SELECT generate_series(100, 5000); CREATE TABLE other (n int, tags int[]); CREATE INDEX ON other USING gin (tags)")
 	segment := wal.LSN(pgtest.Value[int64](t, shard.Primary(), "SELECT pg_size_bytes(current_setting('wal_segment_size'))"))
 	primary, session := replica(shard), pgtest.Connect(t, shard.Primary().DSN)
 	primary.Member = 0
@@ -31,6 +31,9 @@ func TestAnAuditTellsWritesFromHousekeeping(t *testing.T) {
 		{after: []string{"BEGIN; SAVEPOINT s; INSERT INTO other VALUES (1); RELEASE s; CHECKPOINT", "COMMIT"}, want: ErrWritten},
 		{before: []string{"BEGIN; INSERT INTO trips VALUES (3)", nextFile, "CHECKPOINT"}, after: []string{"COMMIT"}, want: ErrWritten},
 		{before: []string{"BEGIN; INSERT INTO trips VALUES (4); PREPARE TRANSACTION 'a'", nextFile, "CHECKPOINT"}, after: []string{"COMMIT PREPARED 'a'"}, want: ErrWritten},
+		{before: []string{"INSERT INTO other VALUES (1, '{1}')"}, after: []string{"BEGIN; ANALYZE other; SELECT gin_clean_pending_list('other_tags_idx'); COMMIT"}},
+		{before: []string{"VACUUM FULL"}, after: []string{"ANALYZE"}},
+		{after: []string{"VACUUM FULL pg_statistic"}, want: ErrWritten},
 		{after: []string{"TRUNCATE trips"}, want: ErrWritten},
 	} {
 		for _, sql := range append([]string{"CHECKPOINT"}, c.before...) {

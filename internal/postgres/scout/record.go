@@ -17,7 +17,7 @@ const (
 	standbyManager     manager = 8
 	heap2Manager       manager = 9
 	heapManager        manager = 10
-	btreeManager       manager = 11
+	firstCustomManager manager = 128
 )
 
 // The operations that matter, each under its manager, in the bits of a record's info.
