@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
@@ -136,5 +137,21 @@ func TestACallerThatOnlyJoinsTokensIsAlwaysToldToDropThem(t *testing.T) {
 		if next := header.Get(freshet.TokenHeader); len(sent) > 1000 && (len(next) > 512 || !strings.Contains(next, "f1.0.1.1.4e7")) {
 			t.Errorf("the long token became %.200q", next)
 		}
+	}
+}
+
+// A cache updates its stored headers with those of a 304, and keeps the others.
+func TestARevalidatedResponseReplacesNoOtherCallersToken(t *testing.T) {
+	handler := new(freshet.Client).Middleware(http.NotFoundHandler())
+	stored := http.Header{}
+	fetch := func(token string) (replaces string) {
+		request, response := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
+		request.Header.Set(freshet.TokenHeader, token)
+		handler.ServeHTTP(response, request)
+		maps.Copy(stored, response.Header())
+		return stored.Get("Freshet-Token-Replaces")
+	}
+	if users := fetch("f1.1.1.1.ff"); fetch("") == users {
+		t.Errorf("the visitor's token %q replaces the user's", stored.Get(freshet.TokenHeader))
 	}
 }

@@ -178,10 +178,9 @@ func (w *tokenWriter) stamp() {
 	if text != "" && mayBeShared(w.request.Method, header) {
 		text = token.WithoutKeys(text)
 	}
+	// A cache takes each header of a 304 by itself, so neither may go without the other.
 	header.Set(TokenHeader, text)
-	if header.Del(replacesHeader); w.replaces != "" {
-		header.Set(replacesHeader, digest(w.replaces))
-	}
+	header.Set(replacesHeader, digest(w.replaces))
 }
 
 // mayBeShared reports whether a cache that serves other users might keep a response.

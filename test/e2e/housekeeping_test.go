@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
@@ -40,6 +41,26 @@ func TestADeposedPrimaryStopsReadsByAWriteAndNotByItsHousekeeping(t *testing.T) 
 		pgtest.Exec(t, old, "UPDATE trips SET rev = 2 WHERE id = 1")
 		c.withholds("trips:1", "second primary")
 	})
+}
+
+func TestAWokenPrimaryThatWroteOnlyBeforeItsFailoverStopsNoRead(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, async)
+	s := c.sealed(async.nodes)
+	old := s.Primary()
+	for _, replica := range s.Replicas() {
+		s.redirect(replica, nil)
+		s.await(replica, "SELECT NOT EXISTS (SELECT FROM pg_stat_wal_receiver)")
+	}
+	s.setRev(2, 1)
+	old.Pause()
+	check(t, s.Promote(t.Context(), s.Members[1]))
+	c.writeOnceAdmitted(s.Primary().DSN, 1)
+	c.follows("trips:1", tripRow(1, 1))
+
+	old.Resume()
+	c.awaitProbed(old)
+	knownbug.Expect(t, "woken-primary", knownbug.ByChance(c.firstRefusal("trips:1", tripRow(1, 1))))
 }
 
 // firstRefusal makes strict reads for as long as the bound, and returns nil if all are answered.
