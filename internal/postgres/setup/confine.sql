@@ -98,7 +98,10 @@ BEGIN
   -- A command names the table that it renames, and has locked the partition that it detaches.
   PERFORM freshet.dismiss(ARRAY(SELECT part FROM freshet.surplus() part, coalesce(pg_partition_root(part)::oid, part) root
     WHERE root = ANY (among) OR root IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock')));
-  PERFORM freshet.unguard_if_free(part) FROM freshet.surplus() part WHERE among IS NULL;
+  IF among IS NULL THEN
+    PERFORM freshet.dismiss(freshet.own_surplus());
+    PERFORM freshet.unguard_if_free(part) FROM freshet.surplus() part;
+  END IF;
   FOR k IN SELECT * FROM freshet.tables_to_guard() g WHERE among IS NULL OR ARRAY[relation, pg_partition_root(relation)] && among LOOP
     untested := freshet.guard(k, false, at_once);
     -- Triggers that are not yet always enabled have no stamp, so their turn comes at the commit.

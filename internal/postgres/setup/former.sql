@@ -14,6 +14,18 @@ BEGIN
 END
 $$;
 
+-- The tables with surplus triggers that are no stranger's. A cached table's owner, who may have detached them, can hold up a set-up anyway.
+CREATE OR REPLACE FUNCTION freshet.own_surplus() RETURNS oid[]
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  owners oid[] := ARRAY(SELECT DISTINCT relowner FROM unnest(freshet.once_cached() || freshet.cached_relations() || 'freshet.ownership'::regclass::oid) root,
+    freshet.tree(root) part JOIN pg_class ON oid = part);
+BEGIN
+  RETURN ARRAY(SELECT part FROM freshet.surplus() part JOIN pg_class ON oid = part
+    WHERE EXISTS (SELECT FROM unnest(owners) owner WHERE pg_has_role(relowner, owner, 'MEMBER')) ORDER BY 1);
+END
+$$;
+
 -- Drops a table's triggers, unless that would wait or fail.
 CREATE OR REPLACE FUNCTION freshet.unguard_if_free(relation regclass) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '1ms' AS $$
@@ -31,8 +43,7 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.unguard_surplus() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  own oid[] := ARRAY(SELECT freshet.surplus() INTERSECT
-    SELECT freshet.tree(root) FROM unnest(freshet.once_cached() || freshet.cached_relations() || 'freshet.ownership'::regclass::oid) root ORDER BY 1);
+  own oid[] := freshet.own_surplus();
 BEGIN
   PERFORM freshet.lock_briefly(own, 'ACCESS EXCLUSIVE') WHERE own <> '{}';
   PERFORM freshet.dismiss(own);

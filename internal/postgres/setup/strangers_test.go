@@ -77,3 +77,11 @@ func TestAnyRoleMayAskWhichSessionsAreNotCommitting(t *testing.T) {
 	t.Parallel()
 	pgtest.Exec(t, start(t, fourBuckets(), 0), "CREATE ROLE app; "+asOwner+"SELECT freshet.not_committing()")
 }
+
+func TestAPartitionThatWasDetachedUnseenIsNotTakenForAStrangersTable(t *testing.T) {
+	t.Parallel()
+	m := startWithSchema(t, fourBuckets(), ownersCode+partitioned)
+	pgtest.Exec(t, m, "DROP EVENT TRIGGER freshet; DROP EVENT TRIGGER freshet_lift; ALTER TABLE trips DETACH PARTITION early")
+	run(t, pgtest.Connect(t, m.DSN), "BEGIN; TABLE early")
+	expectError(t, m, "SET lock_timeout = '10ms'; SELECT freshet.publish()", "lock timeout")
+}
