@@ -1,6 +1,6 @@
 # A look-up's fill can read rows that it has not paid for
 
-**Fixed, but for tables of over 16 partitions whose key picks one.** No answer was wrong. A fill pays for its list's bound before the query, and the planner decides what is read. The statement's timeout of 0.9 s was the only limit.
+No answer was wrong. A fill pays for its list's bound before the query, and the planner decides what is read. The statement's timeout of 0.9 s was the only limit.
 
 The test makes ten fills of an empty list with a bound of five, inserts 2,000 rows, and makes ten more. On PostgreSQL 18:
 
@@ -15,15 +15,19 @@ The test makes ten fills of an empty list with a bound of five, inserts 2,000 ro
 A batch's first and last statements read the session's counts of rows. What is far over the bound becomes the table's debt. The guard pays that from half of its share, and at first leased none of the table's keys meanwhile, which was [a bug](Z301.md).
 To take it all from the share at once would let one key stop the whole shard's misses.
 
-It is paid afterwards, so one second can still have more rows. A debt is cut off at 30 s, and ends with its keeper. Counting a wide table would cost every fill some work for each partition, so that is not done.
+It is paid afterwards, so one second can still have more rows. A debt is cut off at 30 s, and ends with its keeper.
+
+At first a table of over 16 partitions was not counted, to spare each fill the work for each partition. It now is. Past 128 partitions, a batch is counted as a whole and its keys share the debt, since a count for each would outlast their permits.
+To scan all of `pg_index` for the indexes that had been read saved only a tenth, and was dropped.
 
 ## Cost
 
 Two looks at `pg_index` for each batch of a look-up. One with a bad plan now has its misses delayed or refused.
+A lone fill took 0.65 ms with or without the count on 64 partitions, and 4 ms in place of 0.65 on 1,000.
 
 ## Test
 
-`TestAListPaysForTheRowsThatItReadsWhateverItsIndexes`, whose case of many partitions is expected to fail, and `TestATableWaitsUntilItsRowsArePaidForAndOthersGoOn`.
+`TestAListPaysForTheRowsThatItReadsWhateverItsIndexes` and `TestATableWaitsUntilItsRowsArePaidForAndOthersGoOn`.
 The first replaces a test which asked that the rows not be read at all.
 
 ## Not built

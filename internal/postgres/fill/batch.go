@@ -74,7 +74,7 @@ type bounds struct {
 	checkedAbsence bool
 	// excused says that the table has not been invalidated since the connection settled.
 	excused bool
-	// counts has readSQL from before each lookup, and after the last.
+	// counts has readSQL from before each lookup, or only the first, and after the last.
 	counts []int
 }
 
@@ -125,9 +125,7 @@ func (c *conn) runTogether(l *lookup, jobs []job) error {
 	kept.Release()
 	var astray error
 	for i, j := range sent {
-		if i+1 < len(b.counts) {
-			j.owe(l.unpaid(b.counts[i+1] - b.counts[i]))
-		}
+		j.owe(l.unpaid(b.read(i, len(sent))))
 		fill := fills[i]
 		deniesRows := fill.Outcome == origin.Absent || fill.Outcome == origin.Found && l.plan.ReadsAsList()
 		switch {
@@ -213,7 +211,7 @@ func (c *conn) exchange(l *lookup, parameters [][][]byte, fills []origin.Fill, k
 		c.add(before, nil, nil, allBinary)
 		c.replanIfDue(l)
 		for i, values := range parameters {
-			if i > 0 && l.countsRows() {
+			if i > 0 && l.countsEachKey() {
 				c.add(l.between, nil, nil, allBinary)
 			}
 			c.add(l.searchSQL(), values, l.formats, nil)
@@ -283,7 +281,7 @@ func (r *results) take(message pgproto3.BackendMessage) {
 			r.fills[r.index] = r.list.end(r.fills[r.index], r.kept)
 		}
 		r.index, r.misfit, r.hasRow = r.index+1, errReply, false
-		r.counting = r.index > 0 && r.inLookup() && r.lookup.countsRows()
+		r.counting = r.index > 0 && r.inLookup() && r.lookup.countsEachKey()
 	}
 }
 

@@ -184,7 +184,7 @@ func compile(plan string, pooled, checksCode bool) (*lookup, error) {
 		behind = p.otherLinksSQL()
 	}
 	l.before, l.after = l.firstSQL(behind+", "+identitySQL, pooled), l.lastSQL("true")
-	if l.countsRows() {
+	if l.countsEachKey() {
 		l.between = "SELECT " + l.readSQL()
 	}
 	if !pooled {

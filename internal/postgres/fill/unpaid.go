@@ -8,7 +8,7 @@ import (
 // readSQL is a count of the rows that the session has read of a look-up's table, which rises within a transaction.
 // An index's entry that leads to no visit of a live row counts for a fraction.
 //
-// It is zero for a plain table, which has one plan. It is so too where a fill must do nothing for each partition.
+// It is zero for a plain table, which has one plan.
 func (l *lookup) readSQL() string {
 	tables := l.leaves
 	if !l.plan.Partitioned {
@@ -22,7 +22,25 @@ func (l *lookup) readSQL() string {
   FROM pg_index WHERE ` + among("indrelid", tables) + ")"
 }
 
-func (l *lookup) countsRows() bool { return l.plan.PrimaryKey != nil && (!l.wide() || l.plan.Unpruned) }
+func (l *lookup) countsRows() bool { return l.plan.PrimaryKey != nil }
+
+// With more partitions than this, a count for each key would outlast a batch's permits. Its keys then share what it has read.
+const mostCountedForEachKey = 128
+
+func (l *lookup) countsEachKey() bool {
+	return l.countsRows() && len(l.leaves) <= mostCountedForEachKey
+}
+
+// read returns how many rows one of a batch's lookups has to answer for.
+func (b bounds) read(lookup, lookups int) int {
+	switch {
+	case b.upper != 0 && len(b.counts) == 2:
+		return (b.counts[1] - b.counts[0] + lookup) / lookups
+	case lookup+1 < len(b.counts):
+		return b.counts[lookup+1] - b.counts[lookup]
+	}
+	return 0
+}
 
 // unpaid returns the origin.Fill.Unpaid of a lookup that read so many rows. The best plan too reads some more than it returns:
 // to find a list's end, to break ties, and to be planned.

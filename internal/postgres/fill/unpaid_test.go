@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -60,16 +59,10 @@ func TestAListPaysForTheRowsThatItReadsWhateverItsIndexes(t *testing.T) {
 			}
 			f.exec(fmt.Sprintf("INSERT INTO t SELECT n, %d, n FROM generate_series(20001, 22000) n", c.busyRider))
 			paid := fillAll() + 2*fills*keyspace.Permits(bound)
-			var broken error
 			if due := keyspace.Permits(f.rowsRead() - before); paid < due {
-				broken = fmt.Errorf("fills paid %d permits for rows that were worth %d", paid, due)
+				t.Errorf("fills paid %d permits for rows that were worth %d", paid, due)
 			} else if paid > due+2*fills*keyspace.Permits(bound) {
 				t.Errorf("fills paid %d permits, where %d would do", paid, due)
-			}
-			if c.partitions > 16 {
-				knownbug.Expect(t, "unpaid-rows", broken)
-			} else if broken != nil {
-				t.Error(broken)
 			}
 		})
 	}
@@ -106,21 +99,35 @@ func TestEachKeyOfABatchPaysForItsOwnRows(t *testing.T) {
 			lease.Member = route(f.Primary())
 			leases = append(leases, lease)
 		}
-		var fills []origin.Fill
-		ended := make(chan error, 1)
-		go onLoop(t)(func(task postgres.Task) {
-			var err error
-			fills, err = fill.InOneBatch(t.Context(), task, leases)
-			ended <- err
-		})
-		if err := <-ended; err != nil {
-			t.Fatal(err)
-		}
-		for i, got := range fills {
+		for i, got := range inOneBatch(t, leases) {
 			due := i % 2 * (keyspace.Permits(2000) - keyspace.Permits(5))
 			if f.answer(got) != "[]" || got.Unpaid < due || got.Unpaid > due+due/100 {
 				t.Errorf("%s got %s and owes %d permits, want %d", leases[i].Key, f.answer(got), got.Unpaid, due)
 			}
 		}
 	})
+}
+
+func inOneBatch(t *testing.T, leases []origin.Lease) (fills []origin.Fill) {
+	t.Helper()
+	ended := make(chan error, 1)
+	go onLoop(t)(func(task postgres.Task) {
+		var err error
+		fills, err = fill.InOneBatch(t.Context(), task, leases)
+		ended <- err
+	})
+	shardtest.Must(t, <-ended)
+	return fills
+}
+
+func TestTheKeysOfABatchShareItsRowsOnAVeryWideTable(t *testing.T) {
+	t.Parallel()
+	f := startWith(t, 0, `CREATE TABLE t (id int, rider int, s int DEFAULT 0, PRIMARY KEY (id, rider)) PARTITION BY LIST (rider); ALTER TABLE t REPLICA IDENTITY FULL;
+		DO $$ BEGIN FOR n IN 0..130 LOOP EXECUTE format('CREATE TABLE t%s PARTITION OF t FOR VALUES IN (%1$s)', n); END LOOP; END $$;
+		CREATE INDEX ON t (rider) WHERE s <> 9; INSERT INTO t SELECT n, 7 FROM generate_series(1, 2000) n`,
+		config.Table{By: byRider, MaxRows: 5, Where: config.Where{"s": {Values: []string{"1", "2"}}}})
+	fills := inOneBatch(t, []origin.Lease{f.lease(f.Primary(), "t:7"), f.lease(f.Primary(), "t:8")})
+	if paid, due := fills[0].Unpaid+fills[1].Unpaid+2*keyspace.Permits(5), keyspace.Permits(2000); paid < due || paid > due+due/10 {
+		t.Errorf("the batch paid %d permits for rows that were worth %d: %+v", paid, due, fills)
+	}
 }

@@ -2,7 +2,7 @@ package fill
 
 import "slices"
 
-// A table is wide if it has more partitions than this. A fill of it must then do nothing for each partition:
+// A table is wide if it has more partitions than this. A fill of it must then do nothing for each partition, but for a look-up's count of rows:
 //
 //   - Each lookup is planned for its key. Left to itself, the server once makes a plan for any key, which
 //     opens and locks every partition.
