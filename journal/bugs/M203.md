@@ -12,10 +12,13 @@ With no replica and no right to read files, `admits_itself` let any server on th
 ## Fix
 It must also have the same port. A lone server now gets the slot that names its directory, if the role may make one, and a logged sequence says that it did. A base backup has the sequence and lacks the slot.
 
-A copy with the same port, and the slot or no right to make one, has all that the server has after a crash or a failover that moves its disk. Those must take writes with no node, so it does too.
+That left a snapshot with the same port, and the slot or no right to make one, which a test then showed. It differs only in its IP address. So each run's first writer compares the address at which it reached the server with the last run's.
+On a difference it takes the place out of the admission. To hold only that writer would have left a node that comes by another address with a different view.
+
+A failover that moves the disk looks the same, and now waits for a node, as a promotion does. A first writer on a Unix socket shows no address.
 
 ## Cost
-One more slot on such a server. It waits for a node after a change of its port, or after a crash if the slot has been dropped.
+One more slot on such a server. It waits for a node after a change of its port or address, or after a crash if the slot has been dropped.
 
 ## Test
-`TestACopyOfALoneServerTakesNoWriteUnderARoleThatMayReadNoFile` failed before.
+`TestACopyOfALoneServerTakesNoWriteUnderARoleThatMayReadNoFile` and `TestASnapshotWithThePortAndTheSlotTakesNoWriteAtAnotherAddress` failed before.

@@ -61,7 +61,17 @@ A restored base backup waits for a node. So does a primary that has replicas, un
 ## Test
 `identity_test.go` and `naming_test.go` in the set-up, and `same_timeline_test.go`.
 
+## The choices are taken back
+Each of these failed a test on real servers first (`address_test.go`).
+
+| History | Now |
+| --- | --- |
+| A snapshot of a server that was set up before its first replica took writes on another port | The exception for lone servers is gone. |
+| A primary with replicas that restarted on another port waited for a node | The disk's mark also names the machine's boot, the mount and the path. While those stay, it is the very same directory. |
+| A snapshot with the port and the slot took writes under a lesser role's set-up | [The address](M203.md) tells them apart. |
+| A data-only dump gave a copy the unlogged table's page | The table keeps no row. `VACUUM FULL` therefore removes the mark, which errs towards a wait. |
+
 ## The waits that stay (open)
-A later review looked for a way to spare a restart its wait for a node, and built none.
-Under a new host name or port, the server has just what a snapshot of its disk has elsewhere. After a crash with no slot, it has just what a replica has that was started without `standby.signal`.
+Under a new host name on another boot, or at a new address with no right to read files, the server has just what a snapshot of its disk has elsewhere. That now holds a lone server too.
+After a crash with no slot, it has just what a replica has that was started without `standby.signal`. The address could tell those apart, but members behind their own poolers all show the same one.
 To let either take writes would give stale reads in the other history. `TestAPrimaryWithReplicasAndNoSlotNeedsNoNodeAfterACrash` is expected to fail.

@@ -12,7 +12,7 @@ CREATE SEQUENCE IF NOT EXISTS freshet.held_since;
 CREATE OR REPLACE FUNCTION freshet.admit() RETURNS bigint
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM freshet.name_directory();
+  PERFORM freshet.name_directory(), setval('freshet.addresses', coalesce(freshet.own_address(), 0));
   PERFORM setval('freshet.admitted', freshet.admission_now()), setval('freshet.admitted_in', freshet.cluster_id());
   PERFORM freshet.mark_disk() WHERE freshet.holds_writes();
   RAISE LOG 'freshet: timeline % is admitted', freshet.wal_timeline();

@@ -11,12 +11,28 @@ CREATE OR REPLACE FUNCTION freshet.whereabouts() RETURNS text LANGUAGE sql
   RETURN encode(sha256(convert_to(concat_ws(' ', freshet.cluster_id(),
     pg_read_file('/proc/sys/kernel/hostname', 0, 256, true), current_setting('port'), current_setting('data_directory')), 'UTF8')), 'hex');
 
+-- The machine's boot, the file system and the path. While they stay, this is the very same directory, whatever the host's name and the port.
+CREATE OR REPLACE FUNCTION freshet.mount_id() RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $$
+BEGIN
+  RETURN (SELECT encode(sha256(pg_read_binary_file('/proc/sys/kernel/random/boot_id')
+      || convert_to(concat_ws(' ', freshet.cluster_id(), current_setting('data_directory'), mount), 'UTF8')), 'hex')
+    FROM regexp_matches(encode(pg_read_binary_file('/proc/self/mountinfo'), 'escape'), $re$^\d+ \d+ (\S+ \S+) (\S+) .* - (.*)$re$, 'gn') WITH ORDINALITY AS found(mount, n)
+    WHERE starts_with(current_setting('data_directory') || '/', rtrim(mount[2], '/') || '/') ORDER BY length(mount[2]) DESC, n DESC LIMIT 1);
+EXCEPTION WHEN insufficient_privilege OR undefined_file THEN
+  RETURN NULL;
+END
+$$;
+
+CREATE OR REPLACE FUNCTION freshet.mark_fields() RETURNS text[] LANGUAGE sql
+  RETURN string_to_array(rtrim(pg_read_file('pg_stat_tmp/' || freshet.mark_name(), 0, 256, true), E'\r\n'), ' ');
+
 -- Any writer may get here, and must not be sent what is logged of the server's paths.
 CREATE OR REPLACE FUNCTION freshet.mark_disk() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $$
 BEGIN
   EXECUTE format('COPY (SELECT %L) TO %L',
-    concat_ws(' ', freshet.admission_now(), extract(epoch FROM clock_timestamp())::bigint, freshet.whereabouts(), freshet.backup_id()),
+    concat_ws(' ', freshet.admission_now(), extract(epoch FROM clock_timestamp())::bigint, freshet.whereabouts(), freshet.backup_id(), freshet.mount_id()),
     current_setting('data_directory') || '/pg_stat_tmp/' || freshet.mark_name());
   -- Patroni empties this folder before it recovers from a crash. The empty file shows that it has not since.
   EXECUTE format('COPY (SELECT WHERE false) TO %L', current_setting('data_directory') || '/pg_wal/archive_status/' || freshet.mark_name() || '.done');
@@ -36,14 +52,24 @@ DECLARE
   own  bigint;
   last bigint;
 BEGIN
-  mark := string_to_array(rtrim(pg_read_file(path, 0, 256, true), E'\r\n'), ' ');
+  mark := freshet.mark_fields();
   own  := mark[1];
   last := (SELECT last_value FROM freshet.admitted);
-  RETURN CASE WHEN mark[3] = freshet.whereabouts() AND freshet.backup_id() IN (mark[4]::bigint, 0)
+  RETURN CASE WHEN (mark[3] = freshet.whereabouts() OR mark[5] = freshet.mount_id()) AND freshet.backup_id() IN (mark[4]::bigint, 0)
     AND (freshet.server_of(last) = freshet.server_of(own) OR freshet.timeline_of(last) < freshet.timeline_of(own))
     AND abs(extract(epoch FROM (pg_stat_file(path, true)).change) - mark[2]::bigint) <= 3 THEN freshet.timeline_of(own) END;
 EXCEPTION WHEN OTHERS THEN
   RETURN NULL;
+END
+$$;
+
+-- Brings the mark up to date after the machine's restart.
+CREATE OR REPLACE FUNCTION freshet.renew_mark() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF freshet.holds_writes() AND freshet.disk_mark() = freshet.wal_timeline() AND pg_sequence_last_value('freshet.admitted') = freshet.admission_now() THEN
+    PERFORM freshet.mark_disk() WHERE (freshet.mark_fields())[5] IS DISTINCT FROM freshet.mount_id();
+  END IF;
 END
 $$;
 
@@ -91,8 +117,6 @@ BEGIN
     RETURN true; -- The shard has no other member, and nothing tells this from a crash.
   ELSIF stayed AND blind AND NOT moved AND freshet.stayed_primary() THEN
     RETURN true; -- It had a clean restart, or the set-up's role has lost or gained the right to read files.
-  ELSIF stayed AND freshet.directory_of(last) = freshet.directory_of(own) AND freshet.replicas() = 0 THEN
-    RETURN true; -- The shard has no other member, and a container can have a new name at each start.
   ELSIF marked < freshet.wal_timeline() AND pg_last_wal_receive_lsn() IS NOT NULL THEN
     RETURN false;
   END IF;

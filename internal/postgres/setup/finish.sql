@@ -3,6 +3,7 @@ DO $$
 DECLARE
   first boolean := current_setting('freshet.was_dormant')::boolean OR freshet.holds_writes() AND NOT current_setting('freshet.held_before')::boolean;
 BEGIN
+  PERFORM freshet.check_address();
   IF first OR freshet.holds_writes() AND NOT freshet.unadmitted() THEN
     PERFORM setval('freshet.notes_made', 1, false) WHERE first; -- Runs may have written with no note.
     PERFORM freshet.admit(), freshet.note_run();

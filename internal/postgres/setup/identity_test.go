@@ -86,10 +86,10 @@ func TestTheBackupsLabelMayBeDeletedUnderOpenSessions(t *testing.T) {
 func TestALoneServerNeedsNoNodeInANewPlace(t *testing.T) {
 	t.Parallel()
 	m := shardtest.StartWithTrips(t, pgtest.Options{}).Primary()
-	// A test cannot rename its host. That would change the place, and void the mark.
+	// A test cannot rename its host. That would change the place.
 	pgtest.Exec(t, m, "CREATE OR REPLACE FUNCTION freshet.place_id() RETURNS bigint LANGUAGE sql RETURN 7")
 	pgtest.Exec(t, m, "CREATE OR REPLACE FUNCTION freshet.whereabouts() RETURNS text LANGUAGE sql RETURN 'elsewhere'")
-	expect(t, m, "freshet.disk_mark(), pg_sequence_last_value('freshet.admitted') = freshet.admission()", "(,f)")
+	expect(t, m, "freshet.disk_mark(), pg_sequence_last_value('freshet.admitted') = freshet.admission()", "(1,f)")
 	pgtest.Exec(t, m, write)
 }
 

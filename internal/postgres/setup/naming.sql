@@ -7,6 +7,7 @@
 -- Only its size counts, which is not rolled back, and shows under every snapshot. No publication has an unlogged table.
 -- An unlogged sequence would not do: PostgreSQL 16.14 and 17.10 corrupt one at a promotion.
 CREATE UNLOGGED TABLE IF NOT EXISTS freshet.unrecovered (since timestamptz) WITH (vacuum_truncate = false);
+DELETE FROM freshet.unrecovered WHERE true; -- It keeps no row, which a dump would carry to a copy.
 
 -- Whether this data directory has been admitted, and has since neither crashed nor been a replica's.
 CREATE OR REPLACE FUNCTION freshet.stayed_primary() RETURNS boolean LANGUAGE sql RETURN pg_relation_size('freshet.unrecovered') > 0;
@@ -50,9 +51,12 @@ CREATE OR REPLACE FUNCTION freshet.lacks_name_slot() RETURNS boolean LANGUAGE sq
 -- Leaves both marks.
 CREATE OR REPLACE FUNCTION freshet.name_directory() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  made tid;
 BEGIN
   IF NOT freshet.stayed_primary() THEN
-    INSERT INTO freshet.unrecovered VALUES (now());
+    INSERT INTO freshet.unrecovered VALUES (now()) RETURNING ctid INTO made;
+    DELETE FROM freshet.unrecovered WHERE ctid = made;
   END IF;
   PERFORM freshet.set_name_slot(CASE WHEN freshet.holds_writes() AND freshet.place_id() = 0 THEN freshet.directory_name() END);
   PERFORM setval('freshet.named_by_slot', (EXISTS (SELECT FROM freshet.name_slots()))::integer);

@@ -75,6 +75,7 @@ DECLARE
   made bigint := freshet.notes_made();
   own  record;
 BEGIN
+  PERFORM freshet.check_address(), freshet.renew_mark();
   FOR own IN SELECT * FROM freshet.notes(made) WHERE note > made LOOP
     PERFORM setval(freshet.note_field(own.note, 'booted'), own.booted), setval(freshet.note_field(own.note, 'began'), own.began),
       setval(freshet.note_field(own.note, 'marks'), own.marks);

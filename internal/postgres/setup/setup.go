@@ -38,7 +38,7 @@ var files embed.FS
 
 // parts are the files of the script's first transaction, in its order.
 var parts = []string{
-	"preflight", "trust", "records", "intruders", "callers", "former", "naming", "identity", "admission", "runs", "disk", "view", "lookups", "shard", "hash", "owner", "route", "buckets",
+	"preflight", "trust", "records", "intruders", "callers", "former", "naming", "identity", "address", "admission", "runs", "disk", "view", "lookups", "shard", "hash", "owner", "route", "buckets",
 	"mending", "snapshot", "bar", "triggers", "fitness", "code", "lift", "confine", "events",
 	"keys", "reads", "publication", "durability", "confirmations", "rest", "promotion", "guard", "token", "move", "grants", "finish",
 }
