@@ -17,7 +17,7 @@ To take it all from the share at once would let one key stop the whole shard's m
 
 It is paid afterwards, so one second can still have more rows. A debt is cut off at 30 s, and ends with its keeper.
 
-At first a table of over 16 partitions was not counted, to spare each fill the work for each partition. It now is. Past 128 partitions, a batch is counted as a whole and its keys share the debt, since a count for each would outlast their permits.
+At first a table of over 16 partitions was not counted, to spare each fill the work for each partition. It now is. Past 128 partitions, a batch is counted as a whole and its keys share the debt, since a count for each would outlast their permits. After one such debt, the connection fills the table's keys one by one.
 To scan all of `pg_index` for the indexes that had been read saved only a tenth, and was dropped.
 
 ## Cost

@@ -86,7 +86,7 @@ func (c *conn) run(jobs []job) error {
 		c.reset(err)
 		return err
 	}
-	if !l.plansSlowly() {
+	if !l.runsAlone() {
 		return c.runTogether(l, jobs)
 	}
 	err = errNothingSent
@@ -125,7 +125,9 @@ func (c *conn) runTogether(l *lookup, jobs []job) error {
 	kept.Release()
 	var astray error
 	for i, j := range sent {
-		j.owe(l.unpaid(b.read(i, len(sent))))
+		unpaid := l.unpaid(b.read(i, len(sent)))
+		j.owe(unpaid)
+		l.overdrawn = l.overdrawn || unpaid > 0
 		fill := fills[i]
 		deniesRows := fill.Outcome == origin.Absent || fill.Outcome == origin.Found && l.plan.ReadsAsList()
 		switch {

@@ -96,16 +96,21 @@ func (f *Filler) CallInVain(url string) {
 	m.sleeping = nil
 }
 
-// InOneBatch fills leases together, on a new connection.
-func InOneBatch(ctx context.Context, task postgres.Task, leases []origin.Lease) ([]origin.Fill, error) {
-	c, err := connect(ctx, task, leases[0].Member, Options{})
+// InBatches fills each list of leases together, on one new connection.
+func InBatches(ctx context.Context, task postgres.Task, batches ...[]origin.Lease) ([]origin.Fill, error) {
+	c, err := connect(ctx, task, batches[0][0].Member, Options{})
 	if err != nil {
 		return nil, err
 	}
 	defer c.close()
-	fills, jobs := make([]origin.Fill, len(leases)), make([]job, len(leases))
-	for i, lease := range leases {
-		jobs[i] = job{lease: lease, expires: clock.Never, done: func(fill origin.Fill) { fills[i] = fill }}
+	var all []origin.Fill
+	for _, leases := range batches {
+		fills, jobs := make([]origin.Fill, len(leases)), make([]job, len(leases))
+		for i, lease := range leases {
+			jobs[i] = job{lease: lease, expires: clock.Never, done: func(fill origin.Fill) { fills[i] = fill }}
+		}
+		err = errors.Join(err, c.run(jobs))
+		all = append(all, fills...)
 	}
-	return fills, c.run(jobs)
+	return all, err
 }

@@ -147,6 +147,8 @@ type lookup struct {
 	checksCode bool
 	// between parts two lookups, so that each key pays for its own rows.
 	between string
+	// overdrawn says that a batch has read more than it paid for.
+	overdrawn bool
 	// memory is nil unless the session is the connection's own. Once that has caught up, quickBefore will do.
 	memory      *memory
 	quickBefore string

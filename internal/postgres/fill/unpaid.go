@@ -31,6 +31,9 @@ func (l *lookup) countsEachKey() bool {
 	return l.countsRows() && len(l.leaves) <= mostCountedForEachKey
 }
 
+// runsAlone reports whether each key gets a transaction of its own. Keys share a debt only once, or a costly one would make others wait for good.
+func (l *lookup) runsAlone() bool { return l.plansSlowly() || l.overdrawn && !l.countsEachKey() }
+
 // read returns how many rows one of a batch's lookups has to answer for.
 func (b bounds) read(lookup, lookups int) int {
 	switch {

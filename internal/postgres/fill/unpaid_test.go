@@ -99,7 +99,7 @@ func TestEachKeyOfABatchPaysForItsOwnRows(t *testing.T) {
 			lease.Member = route(f.Primary())
 			leases = append(leases, lease)
 		}
-		for i, got := range inOneBatch(t, leases) {
+		for i, got := range inBatches(t, leases) {
 			due := i % 2 * (keyspace.Permits(2000) - keyspace.Permits(5))
 			if f.answer(got) != "[]" || got.Unpaid < due || got.Unpaid > due+due/100 {
 				t.Errorf("%s got %s and owes %d permits, want %d", leases[i].Key, f.answer(got), got.Unpaid, due)
@@ -108,26 +108,30 @@ func TestEachKeyOfABatchPaysForItsOwnRows(t *testing.T) {
 	})
 }
 
-func inOneBatch(t *testing.T, leases []origin.Lease) (fills []origin.Fill) {
+func inBatches(t *testing.T, batches ...[]origin.Lease) (fills []origin.Fill) {
 	t.Helper()
 	ended := make(chan error, 1)
 	go onLoop(t)(func(task postgres.Task) {
 		var err error
-		fills, err = fill.InOneBatch(t.Context(), task, leases)
+		fills, err = fill.InBatches(t.Context(), task, batches...)
 		ended <- err
 	})
 	shardtest.Must(t, <-ended)
 	return fills
 }
 
-func TestTheKeysOfABatchShareItsRowsOnAVeryWideTable(t *testing.T) {
+func TestTheKeysOfABatchShareItsRowsOnceOnAVeryWideTable(t *testing.T) {
 	t.Parallel()
 	f := startWith(t, 0, `CREATE TABLE t (id int, rider int, s int DEFAULT 0, PRIMARY KEY (id, rider)) PARTITION BY LIST (rider); ALTER TABLE t REPLICA IDENTITY FULL;
 		DO $$ BEGIN FOR n IN 0..130 LOOP EXECUTE format('CREATE TABLE t%s PARTITION OF t FOR VALUES IN (%1$s)', n); END LOOP; END $$;
 		CREATE INDEX ON t (rider) WHERE s <> 9; INSERT INTO t SELECT n, 7 FROM generate_series(1, 2000) n`,
 		config.Table{By: byRider, MaxRows: 5, Where: config.Where{"s": {Values: []string{"1", "2"}}}})
-	fills := inOneBatch(t, []origin.Lease{f.lease(f.Primary(), "t:7"), f.lease(f.Primary(), "t:8")})
+	leases := []origin.Lease{f.lease(f.Primary(), "t:7"), f.lease(f.Primary(), "t:8")}
+	fills := inBatches(t, leases, leases)
 	if paid, due := fills[0].Unpaid+fills[1].Unpaid+2*keyspace.Permits(5), keyspace.Permits(2000); paid < due || paid > due+due/10 {
 		t.Errorf("the batch paid %d permits for rows that were worth %d: %+v", paid, due, fills)
+	}
+	if fills[2].Unpaid == 0 || fills[3].Unpaid != 0 {
+		t.Errorf("in the next batch, the keys owe %d and %d permits", fills[2].Unpaid, fills[3].Unpaid)
 	}
 }
