@@ -14,10 +14,8 @@ The definers for nodes and movers look at their caller, unless the set-up's gran
 
 To look always would have refused an operator's own definer around a move. The five functions behind an admission make no check: every writer reaches them, and they tell nothing that it does not.
 
-The walk through the callers found the opposite mistake too. `rollout` calls `freshet.not_committing` with any role, and [F134](F134.md)'s fix had left it only to the nodes.
-
 ## Cost
 One look at the catalog in each such call.
 
 ## Test
-`TestARestoreWithoutPrivilegesOpensNoFunction` and `TestAnyRoleMayAskWhichSessionsAreNotCommitting` failed before.
+`TestARestoreWithoutPrivilegesOpensNoFunction` failed before.
