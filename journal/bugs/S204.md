@@ -1,4 +1,4 @@
-# S204: A stalled primary took a node past its memory (partly fixed)
+# S204: A stalled primary took a node past its memory
 
 ## Found by
 An independent tester (a model), on real processes.
@@ -15,10 +15,13 @@ A guard leases nothing while 16 MiB of rows wait for a proof.
 That is not the whole cause. On a machine with twice as much work as cores, the tester's script still reached 526 MB, and 551 MB with no stall.
 Three heap profiles in such a flood had 160 to 220 MB live: 80 to 117 in filled rows, which also linger for late wants, and 45 to 100 in replies. Each row is allocated four times on its way.
 
-We then let only 8 MiB of large rows linger between two sweeps. The test's peak went from 615 and 541 MB to 442 and 497, still far over, so that was not kept. The replies and the garbage need a bound too.
+We then let only 8 MiB of large rows linger between two sweeps. The test's peak went from 615 and 541 MB to 442 and 497, still far over, so that was not kept.
+
+Each place that holds a row had needed its own bound. Now a filled row of over 64 KiB counts from its query until the collector frees it, whoever holds it, and no more such rows are read while 32 MiB do. At half of that a collection starts, which frees the copies too.
+With four to six times as much work as cores, the script went from 546 to 309 MB, and the test from 468 to 305 and 286.
 
 ## Cost
-The shard's small misses wait with them. They would need the same proof.
+The shard's small misses wait with them. They would need the same proof. A flood of large misses is refused sooner: in those runs the script had 1,004 reads answered, in place of 1,378.
 
 ## Test
-`TestFillsThatWaitForAStalledPrimaryAreBounded`. Without the fix it read 116 MiB. `TestAFloodOfLargeRowsKeepsANodeWithinItsMemory` is expected to fail.
+`TestFillsThatWaitForAStalledPrimaryAreBounded`. Without the fix it read 116 MiB. `TestAFloodOfLargeRowsKeepsANodeWithinItsMemory` covers the whole node.

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/origin"
 )
 
@@ -80,5 +79,13 @@ func TestAFloodOfLargeRowsKeepsANodeWithinItsMemory(t *testing.T) {
 	}
 	reading.Wait()
 	peak := c.peakMemory(c.nodes[0])
-	knownbug.Expect(t, "S204", knownbug.ByChance(complain(peak <= allowed, "the node reached %d MB", peak/1e6)))
+	t.Logf("the node reached %d MB", peak/1e6)
+	check(t, complain(peak <= allowed, "that is too much"))
+	// No row of the flood stays in the way of later ones.
+	for id := range 50 {
+		eventually(t, func() error {
+			_, err := call(c.nodes[0].addr, "GET", tripKey(id))
+			return err
+		})
+	}
 }

@@ -122,6 +122,9 @@ func (c *conn) runTogether(l *lookup, jobs []job) error {
 	fills := make([]origin.Fill, len(sent))
 	var kept room.Room
 	b, err := c.exchange(l, parameters, fills, &kept)
+	for _, fill := range fills {
+		room.Follow(fill.Row)
+	}
 	kept.Release()
 	var astray error
 	for i, j := range sent {

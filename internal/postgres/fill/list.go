@@ -119,6 +119,8 @@ func (g *gathering) add(l *lookup, values [][]byte) origin.Fill {
 	g.rows, g.bytes, fill.Row = append(g.rows, row), g.bytes+len(row.JSON), nil
 	if len(g.rows) > max(l.plan.Limit, l.plan.MaxRows) || g.bytes > origin.MaxRowBytes {
 		fill.Outcome = origin.TooLarge
+	} else if !room.MayFill(g.bytes) {
+		return failed(room.ErrFull)
 	}
 	return fill
 }

@@ -70,7 +70,7 @@ func (r *replies) receive(frontend *pgproto3.Frontend) (pgproto3.BackendMessage,
 		return frontend.Receive()
 	case size > maxTextBytes:
 		return nil, errHugeRow
-	case !r.room.Take(size + min(size, origin.MaxRowBytes)): // or rows could fill the room, and none be encoded
+	case !room.MayFill(size), !r.room.Take(size + min(size, origin.MaxRowBytes)): // or rows could fill the room, and none be encoded
 		_, err := r.in.Discard(headerBytes + size)
 		return new(unreadRow), err
 	}
