@@ -50,6 +50,14 @@ func cookieName(text string) string {
 	return cookiePrefix + strconv.FormatUint(xxhash.Sum64String(text)>>24, 32)
 }
 
+// noteCookie names the one cookie for a note of any time.
+func noteCookie(note token.Part) string {
+	note.Epoch, note.Position.LSN = 0, 0
+	return cookieName(partText(note))
+}
+
+func partText(part token.Part) string { return string(token.Append(nil, []token.Part{part})) }
+
 // replaceCookies sets what the request's cookies lacked of a token, and removes those that it has done with.
 func (w *tokenWriter) replaceCookies(text string) {
 	parts, _ := token.Parse(nil, []byte(token.WithoutKeys(text))) // A session's own token is well formed.
@@ -57,11 +65,10 @@ func (w *tokenWriter) replaceCookies(text string) {
 	delete(outdated, recentCookie) // That one only expires, since a later response may have renewed it.
 	var positions, reports []string
 	for _, part := range parts {
-		spelled := string(token.Append(nil, []token.Part{part}))
+		spelled := partText(part)
 		switch {
 		case part.IsNote():
-			part.Epoch, part.Position.LSN = 0, 0
-			name := cookieName(string(token.Append(nil, []token.Part{part})))
+			name := noteCookie(part)
 			if delete(outdated, name); w.cookies[name] != spelled {
 				w.setCookie(name, spelled, token.ReportLife)
 			}

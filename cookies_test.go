@@ -198,3 +198,20 @@ func TestATokenOf64ShardsPassesAProxy(t *testing.T) {
 		}
 	}
 }
+
+// A process that has known a note for long takes the replicas to have caught up with its session.
+func TestASlowResponseLeavesNoNoteThatItsProcessKnewBefore(t *testing.T) {
+	b, response := newBrowser("ana"), httptest.NewRecorder()
+	var known []byte
+	new(freshet.Client).CookieMiddleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		session := token.InsidesFrom(r.Context()).Session
+		session.NoteNow(0x9000, token.FromCache)
+		_, known = session.Notes(0x9000, 0)
+	})).ServeHTTP(response, b.request())
+	b.receive(response)
+	var next token.Session
+	check(t, next.Add(b.token()))
+	if _, mark := next.Notes(0x9000, 0); len(mark) == 0 || slices.Equal(mark, known) {
+		t.Errorf("the browser has the notes %s", mark)
+	}
+}

@@ -166,6 +166,9 @@ func (w *tokenWriter) stamp() {
 	header := w.Header()
 	// A malformed token covers no write, so nothing is lost with it.
 	_ = w.session.merge(w.received, header)
+	if w.setsCookies {
+		w.session.tokens().Renew(func(note token.Part) bool { return w.cookies[noteCookie(note)] == partText(note) })
+	}
 	text := w.session.tokens().Carry().Text
 	if w.setsCookies {
 		w.replaceCookies(text)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,6 +15,8 @@ type inquiry[Answer any] struct {
 
 	mu   sync.Mutex
 	last *asking[Answer]
+	// failed is of the last question that has ended.
+	failed atomic.Bool
 }
 
 type asking[Answer any] struct {
@@ -59,6 +62,7 @@ func (q *inquiry[Answer]) join(ctx context.Context, earliest time.Time) *asking[
 			}
 		}()
 		a.answer, a.err = q.ask(ctx)
+		q.failed.Store(a.err != nil)
 	}()
 	return a
 }

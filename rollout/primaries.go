@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/freshet/freshet"
@@ -42,7 +43,7 @@ func (ps *primaries) store(ctx context.Context) keyspace.Badge {
 	return known.badge
 }
 
-// own returns the parts of a token that are not known to be another store's.
+// own returns the parts of a token that are not known to be another store's, and are no witnesses.
 func (ps *primaries) own(ctx context.Context, held string) []token.Part {
 	if held == "" {
 		return nil
@@ -51,7 +52,7 @@ func (ps *primaries) own(ctx context.Context, held string) []token.Part {
 	defer cancel()
 	parts, _ := token.Parse(nil, []byte(held)) // A session's own token is well formed.
 	return slices.DeleteFunc(parts, func(part token.Part) bool {
-		if int(part.Shard) >= len(ps.shards) {
+		if int(part.Shard) >= len(ps.shards) || part.Queried() {
 			return true
 		}
 		p := ps.shards[part.Shard]
@@ -119,23 +120,23 @@ func (p *primary) askQuorum(ctx context.Context) (declared bool, err error) {
 	if err = p.ask(ctx, quorumSQL, &declared, &holds); err == nil && declared && !holds {
 		err = errors.New("its synchronous replicas lack some of its log")
 	}
+	if err == nil || declared {
+		p.noQuorum.Store(!declared)
+	}
 	return declared, err
 }
 
-// secure fails unless a strict read from Freshet will have all that any replica has shown so far.
-func (ps *primaries) secure(ctx context.Context) error {
+// secure returns, for each shard, why a strict read from Freshet may lack what a replica has shown so far.
+func (ps *primaries) secure(ctx context.Context) []error {
 	ctx, cancel := context.WithTimeout(ctx, shortWait)
 	defer cancel()
-	now, failures := time.Now(), make(chan error, len(ps.shards))
-	for _, p := range ps.shards {
-		go func() { failures <- p.secure(ctx, now) }()
+	now, doubts := time.Now(), make([]error, len(ps.shards))
+	var asking sync.WaitGroup
+	for i, p := range ps.shards {
+		asking.Go(func() { doubts[i] = p.secure(ctx, now) })
 	}
-	for range ps.shards {
-		if err := <-failures; err != nil {
-			return err
-		}
-	}
-	return nil
+	asking.Wait()
+	return doubts
 }
 
 func (p *primary) secure(ctx context.Context, now time.Time) error {
@@ -146,7 +147,7 @@ func (p *primary) secure(ctx context.Context, now time.Time) error {
 	if declared {
 		_, err = p.securing.since(ctx, now)
 	}
-	if err != nil {
+	if err != nil && !p.noQuorum.Load() {
 		return fmt.Errorf("rollout: sessions stay on the query until the quorum of shard %d holds what a replica may have shown them: %w", p.shard, err)
 	}
 	return nil

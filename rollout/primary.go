@@ -47,6 +47,8 @@ type primary struct {
 	running  inquiry[run]
 	runs     runs
 	securing inquiry[bool]
+	// noQuorum is its last word on that, which stands while it is down.
+	noQuorum atomic.Bool
 
 	// It shows every commit that was logged before shown.
 	shown atomic.Pointer[time.Time]
@@ -67,7 +69,7 @@ func (p *primary) shows(before time.Time) bool {
 func (p *primary) await(ctx context.Context, before time.Time) error {
 	for !p.shows(before) {
 		if err := p.lookInTurn(ctx, before); err != nil {
-			return fmt.Errorf("wait for the primary of shard %d to show what the session saw in Freshet: %w", p.shard, err)
+			return fmt.Errorf("wait for the primary of shard %d to show what the session saw: %w", p.shard, err)
 		}
 	}
 	return nil

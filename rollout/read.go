@@ -4,9 +4,11 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/freshet/freshet"
@@ -38,8 +40,15 @@ type read[Answer any] struct {
 
 func (r read[Answer]) serve(ctx context.Context) (answer Answer, err error) {
 	s, least, share := r.sessionOf(ctx), threshold(ctx, r.key), r.share.now()
-	if share >= least && (s == nil || s.mayMove(ctx)) {
-		return r.serveFromFreshet(ctx, s, r.share.justBegan())
+	if share >= least {
+		held := s.mayMove(ctx, r.key)
+		if held == nil {
+			return r.serveFromFreshet(ctx, s, r.share.justBegan())
+		}
+		if !r.fallbacks.take() {
+			return r.fail(fmt.Errorf("%w: %w", held, freshet.ErrRefused))
+		}
+		defer r.fallbacks.release()
 	}
 	if s == nil {
 		r.fromQuery.Add(1)
@@ -47,7 +56,7 @@ func (r read[Answer]) serve(ctx context.Context) (answer Answer, err error) {
 	} else {
 		parts := r.primaries.own(ctx, s.held.Text)
 		// The session may have seen a row in Freshet that is too new for the query: see primary.go.
-		if share >= Ready && slices.ContainsFunc(parts, r.primaries.unshown) && s.mayMove(ctx) {
+		if share >= Ready && slices.ContainsFunc(parts, r.primaries.unshown) && s.mayMove(ctx, r.key) == nil {
 			// It is strict, since a process that is at 0 takes no note of its queries.
 			return r.serveFromFreshet(ctx, s, true)
 		}
@@ -93,7 +102,9 @@ func (r read[Answer]) get(ctx context.Context, s *session, strict bool) (row fre
 		return r.client.Get(ctx, r.key)
 	}
 	// This comes first, so that no other read of the session finds a part gone and no note in its place.
-	s.note(token.FromCache)
+	if s.note(token.FromCache); s.unsecured {
+		s.note(token.FromReplica)
+	}
 	if strict || s.leavesReplica() {
 		row, err = s.reader.GetStrict(ctx, r.key)
 	} else {
@@ -112,21 +123,13 @@ func (r read[Answer]) fallBack(ctx context.Context, s *session, failure error) (
 	if unshown := r.primaries.await(looking, parts); unshown != nil {
 		return r.fail(errors.Join(failure, unshown))
 	}
-	answer, err := r.queryFor(ctx, s, true)
-	if err == nil {
-		if doubt := s.confirm(ctx, r.key, parts); doubt != nil {
-			return r.fail(doubt)
-		}
-	}
-	r.fellBack.Add(1)
-	return answer, err
+	return r.checkedQuery(ctx, s, true, &settling{parts: parts}, &r.fellBack)
 }
 
 func (r read[Answer]) serveFromQuery(ctx context.Context, s *session, parts []token.Part, movedBack bool) (Answer, error) {
 	ahead := movedBack || s.past == token.Unknown || s.justLeftFreshet() || slices.ContainsFunc(parts, s.recent)
 	if len(parts) == 0 {
-		r.fromQuery.Add(1)
-		return r.queryFor(ctx, s, ahead)
+		return r.checkedQuery(ctx, s, ahead, new(settling), &r.fromQuery)
 	}
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
@@ -134,28 +137,47 @@ func (r read[Answer]) serveFromQuery(ctx context.Context, s *session, parts []to
 	if unshown := nodes.await(ctx, r.primaries); unshown != nil {
 		return r.fail(unshown)
 	}
-	answer, err := r.queryFor(ctx, s, ahead)
-	if err == nil {
-		if doubt := s.confirm(ctx, r.key, nodes.left()); doubt != nil {
-			return r.fail(doubt)
+	return r.checkedQuery(ctx, s, ahead, nodes, &r.fromQuery)
+}
+
+// checkedQuery gives the query's outcome, and counts that, unless what the session wrote or saw may have been lost.
+func (r read[Answer]) checkedQuery(ctx context.Context, s *session, ahead bool, nodes *settling, count *atomic.Uint64) (answer Answer, err error) {
+	doubt := s.witnessed(ctx, r.key, func() error {
+		if answer, err = r.queryFor(ctx, s, ahead); err != nil {
+			return err
 		}
+		return s.confirm(ctx, r.key, nodes.left())
+	})
+	if err == nil && doubt != nil {
+		return r.fail(doubt)
+	}
+	if count.Add(1); err == nil {
 		settled, _ := nodes.done()
 		s.drop(settled)
+		s.advance()
 	}
-	r.fromQuery.Add(1)
 	return answer, err
 }
 
 // queryFor runs the query, and keeps the session from going back behind its answer. Ahead says that the replicas may be behind the session.
 func (r read[Answer]) queryFor(ctx context.Context, s *session, ahead bool) (Answer, error) {
-	server, caughtUp := &choice{primary: ahead}, !ahead && s.caughtUp()
+	caughtUp := !ahead && s.caughtUp()
+	var behind error
+	if !caughtUp {
+		behind = s.awaitPrimary(ctx, r.key)
+	}
+	server := &choice{primary: ahead && behind == nil}
 	answer, err := r.run(withChoice(ctx, server))
-	onReplica := !ahead && server.heeded.Load()
-	if onReplica && !caughtUp {
+	s.onReplica = !server.primary && server.heeded.Load()
+	if s.onReplica && !caughtUp {
 		// Each answer of the primary can put the session ahead again. It goes back to the replicas once they have kept up with it for a while.
 		replicas, failure := fieldsOf(answer, err)
 		answer, err = r.run(withChoice(ctx, &choice{primary: true}))
-		onReplica, ahead = false, failure != nil || !compare.Equal(replicas, compare.FieldsOf(answer))
+		differ := failure != nil || !replicas.Whole() || !compare.Equal(replicas, compare.FieldsOf(answer))
+		if s.onReplica, ahead = false, ahead || differ; differ && behind != nil && err == nil {
+			var none Answer
+			return none, behind
+		}
 	}
 	if err != nil {
 		return answer, err
@@ -164,12 +186,12 @@ func (r read[Answer]) queryFor(ctx context.Context, s *session, ahead bool) (Ans
 	if ahead && (s.past != token.Unknown || server.heeded.Load()) {
 		s.note(token.FromPrimary)
 	}
+	if s.onReplica && (s.past == token.Noted || r.share.inUse()) {
+		s.note(token.FromReplica)
+	}
 	// Mere shadowing must not slow the session's other reads.
 	if !r.share.inUse() {
 		return answer, nil
-	}
-	if onReplica {
-		s.note(token.FromReplica)
 	}
 	return answer, s.reader.Add(token.AfterDirectRead(s.reader.Token(), time.Now()))
 }

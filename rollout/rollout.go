@@ -34,7 +34,7 @@ type Options struct {
 	// Share is the part that Freshet answers, from 0 to 1.
 	Share float64
 	// Primaries lead to the primary of each shard, in order. A share above 0 needs them. They are asked when a session changes paths,
-	// and after the query of one that has lately written or seen a change, even at a share of 0. So leave them out while you only compare.
+	// and after its query, even at a share of 0. So leave them out while you only compare.
 	Primaries []Primary
 	// MaxLag is the most that a query's answer can be behind the primary. A difference counts as wrong once it has lasted
 	// three times as long. The default is 10 s. The least is 2 s, which suits queries of the primary. Cookies allow for an hour at most.
@@ -54,6 +54,8 @@ type Rollout struct {
 	fallbacks allowance
 	primaries *primaries
 	shadow    *shadow
+	// probeFailed is when no node last answered a question that a read can do without.
+	probeFailed atomic.Pointer[time.Time]
 
 	fromQuery, fromFreshet, fellBack, failed atomic.Uint64
 }

@@ -239,7 +239,7 @@ func TestAnotherStoresPartsAskNothingOfARollout(t *testing.T) {
 	_, r := start(t, rollout.Options{Share: rollout.Ready})
 	var noted token.Session
 	noted.Note(0, token.FromPrimary, time.Unix(1, 0))
-	noted.Note(0, token.CaughtUp, time.Unix(1, 0))
+	noted.NoteCaughtUp(0, 10*time.Second, time.Unix(1, 0))
 	for part, want := range map[string]string{
 		"f1.0.100001.3753688898.9000000001000000": "Freshet", "f1.0.100001.3753688899.9000000001000000": "primary",
 		"f1.0.100001.3753688898.9001000001000000": "replica", "f1.0.100001.3753688899.9001000001000000": "replica",
@@ -319,5 +319,18 @@ func TestAKeyThatNodesDoNotServeIsNoSignOfALoss(t *testing.T) {
 	fake.Fail("trips:1", freshet.ErrInvalid)
 	if _, next := status(t, r, ofEarlierRun, server); !strings.Contains(next, ofEarlierRun) {
 		t.Errorf("the write has left the token unjudged: %q", next)
+	}
+}
+
+func TestReplicasThatHaveCaughtUpForOneLagHaveNotForALongerOne(t *testing.T) {
+	_, short := start(t, rollout.Options{MaxLag: 2 * time.Second})
+	_, long := start(t, rollout.Options{MaxLag: time.Hour})
+	_, held := status(t, short, "", server)
+	got, next := status(t, short, held, server)
+	for began := time.Now(); got != "replica" && time.Since(began) < time.Minute; time.Sleep(10 * time.Millisecond) {
+		got, next = status(t, short, held, server)
+	}
+	if other, _ := status(t, long, next, server); got != "replica" || other != "primary" {
+		t.Errorf("the short lag leads to the %s, and the long one to the %s", got, other)
 	}
 }

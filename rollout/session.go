@@ -23,6 +23,12 @@ type session struct {
 	notes  token.Notes
 	mark   []byte
 	past   token.Past
+	// unsecured says that Freshet may not yet follow the replicas of some other shard than the key's.
+	unsecured bool
+	// onReplica says that one has given the answer.
+	onReplica bool
+	// Once a query's answer stands, the token loses dropped and gains witnesses.
+	dropped, witnesses []token.Part
 }
 
 // sessionOf returns nil if the read has no session, or the Rollout can only compare.
@@ -36,7 +42,7 @@ func (r *Rollout) sessionOf(ctx context.Context) *session {
 	if s.past != token.Unused {
 		s.held = tokens.Begin()
 	}
-	s.notes, s.mark = tokens.Notes(store)
+	s.notes, s.mark = tokens.Notes(store, r.share.lag)
 	return s
 }
 
@@ -58,7 +64,7 @@ func (s *session) caughtUp() bool {
 	if time.Since(s.primaries.sightings.first(s.mark)) <= s.share.lag+bound {
 		return false
 	}
-	s.tokens.Note(s.store, token.CaughtUp, newest)
+	s.tokens.NoteCaughtUp(s.store, s.share.lag, newest)
 	return true
 }
 
@@ -72,29 +78,76 @@ func (s *session) leavesReplica() bool {
 	return s.notes[token.FromReplica].After(s.notes[token.FromCache])
 }
 
-// mayMove reports whether Freshet can follow all that the session's queries have shown.
-func (s *session) mayMove(ctx context.Context) bool {
-	if !s.leavesReplica() {
-		return true
+// mayMove fails unless Freshet can follow all that the session's queries have shown of a key.
+func (s *session) mayMove(ctx context.Context, key string) error {
+	if s == nil || !s.leavesReplica() {
+		return nil
 	}
-	err := s.primaries.secure(ctx)
-	if err != nil {
-		s.shadow.noteError(err)
+	doubts := s.primaries.secure(ctx)
+	doubt := cmp.Or(doubts...)
+	if doubt == nil {
+		return nil
 	}
-	return err == nil
+	s.unsecured = true
+	s.shadow.noteError(doubt)
+	if p, _ := s.primaries.owner(ctx, key); p != nil {
+		return doubts[p.shard]
+	}
+	return doubt
 }
 
-// drop takes parts out of the token, as the answer to a read would.
-func (s *session) drop(parts []token.Part) {
-	if len(parts) == 0 {
-		return
+// awaitPrimary fails unless a key's primary shows all that replicas have shown the session. They show a commit while it still waits for another replica.
+func (s *session) awaitPrimary(ctx context.Context, key string) error {
+	last := s.notes[token.FromReplica]
+	if last.IsZero() {
+		return nil
 	}
-	all, _ := token.Parse(nil, []byte(s.held.Text)) // The parts came from it.
-	s.tokens.Advance(s.held, token.Append(nil, slices.DeleteFunc(all, func(part token.Part) bool {
-		return slices.ContainsFunc(parts, func(gone token.Part) bool {
-			return gone.Shard == part.Shard && gone.Badge == part.Badge && gone.Incarnation == part.Incarnation && gone.Position == part.Position
-		})
-	})))
+	ctx, cancel := context.WithTimeout(ctx, 2*shortWait)
+	defer cancel()
+	var err error
+	if p, cached := s.primaries.owner(ctx, key); p != nil {
+		err = p.await(ctx, s.primaries.sightings.first(fmt.Append(s.tokens.Salt(), last.UnixMilli())))
+	} else if cached {
+		err = errNoOwner
+	}
+	if err != nil {
+		return fmt.Errorf("rollout: %w: %w", freshet.ErrRefused, err)
+	}
+	return nil
+}
+
+func (s *session) drop(parts []token.Part) { s.dropped = append(s.dropped, parts...) }
+
+// advance ends a query, as its answer ends a read from Freshet.
+func (s *session) advance() {
+	if s.past == token.Unused && s.onReplica && len(s.witnesses) > 0 {
+		s.note(token.FromReplica) // A token with no notes would send its next query to the primary.
+	}
+	if len(s.dropped)+len(s.witnesses) > 0 {
+		s.tokens.Advance(s.held, []byte(token.Merge(string(s.without(s.dropped)), string(token.Append(nil, s.witnesses)))))
+	}
+}
+
+// without returns the token that the read found, less some parts.
+func (s *session) without(parts []token.Part) []byte {
+	all, _ := token.Parse(nil, []byte(s.held.Text)) // A session's own token is well formed.
+	return token.Append(nil, slices.DeleteFunc(all, func(part token.Part) bool { return among(parts, part) }))
+}
+
+func among(parts []token.Part, part token.Part) bool {
+	return slices.ContainsFunc(parts, func(p token.Part) bool {
+		return p.Shard == part.Shard && p.Badge == part.Badge && p.Incarnation == part.Incarnation && p.Position == part.Position && p.Queried() == part.Queried()
+	})
+}
+
+var errChanged = errors.New("a primary has restarted or changed, and no node says what it kept")
+
+func unjudged(shard keyspace.Shard) error {
+	return fmt.Errorf("rollout: %w: shard %d: %w", freshet.ErrWriteLost, shard, errChanged)
+}
+
+func nodesAreGone(err error) bool {
+	return errors.Is(err, freshet.ErrUnavailable) || errors.Is(err, freshet.ErrClosed)
 }
 
 // confirm is called after a query, and fails unless what the session wrote or saw has outlasted that.
@@ -102,21 +155,22 @@ func (s *session) drop(parts []token.Part) {
 func (s *session) confirm(ctx context.Context, key string, parts []token.Part) error {
 	orphans, unanswered := s.primaries.orphans(ctx, parts)
 	if len(orphans) == 0 && unanswered == nil {
-		return nil
+		if orphans = s.restored(ctx, key, parts); len(orphans) == 0 {
+			return nil
+		}
 	}
 	// The nodes may now drop a part that a replica still lacks.
 	s.note(token.FromPrimary)
 	_, err := s.reader.GetStrict(ctx, key)
-	switch gone := errors.Is(err, freshet.ErrUnavailable) || errors.Is(err, freshet.ErrClosed); {
+	switch {
 	case err == nil || errors.Is(err, freshet.ErrWriteLost):
 		return err
 	case errors.Is(err, freshet.ErrInvalid):
 		return nil // Nodes promise nothing of this key. The parts stay, for the read of another.
-	case gone && unanswered == nil && s.share.now() < Ready:
+	case nodesAreGone(err) && unanswered == nil && s.share.now() < Ready:
 		// At 0 the nodes may never be back, and the session has to go on.
-		s.drop(orphans)
-		return fmt.Errorf("rollout: %w: the primary of shard %d has restarted or changed, and no node says what it kept", freshet.ErrWriteLost, orphans[0].Shard)
+		s.tokens.Forget(s.held, s.without(orphans))
+		return unjudged(orphans[0].Shard)
 	}
-	cause := cmp.Or(unanswered, errors.New("a primary has restarted or changed, and no node says what it kept"))
-	return fmt.Errorf("rollout: %w: %w: %w", freshet.ErrRefused, cause, err)
+	return fmt.Errorf("rollout: %w: %w: %w", freshet.ErrRefused, cmp.Or(unanswered, errChanged), err)
 }

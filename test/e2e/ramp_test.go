@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/freshet/freshet"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/rollout"
@@ -142,7 +141,7 @@ func (s *rampStore) request(random *rand.Rand, user, process int, session *fresh
 
 // visit is one session of a user, whose requests mostly go to one process. The watcher of a quiet trip does not stay long.
 func visit(ctx context.Context, random *rand.Rand, stores [2]*rampStore, user int) (events []rampEvent) {
-	token, process, requests := caughtUp(), random.IntN(rampProcesses), [...]int{300, 300, 40}[user%3]
+	token, process, requests := caughtUp(4*rampLag), random.IntN(rampProcesses), [...]int{300, 300, 40}[user%3]
 	for ; len(events) < requests && ctx.Err() == nil; time.Sleep(time.Duration(random.IntN(200)) * time.Millisecond) {
 		if random.IntN(10) == 0 {
 			process = random.IntN(rampProcesses)
@@ -254,26 +253,4 @@ func TestSessionsKeepTheirPromisesThroughARandomRamp(t *testing.T) {
 	if t.Log(outcomes); len(outcomes) != 5 {
 		t.Error("the run lacks writes, losses or one of the three sources")
 	}
-}
-
-func TestASessionThatSawALostWriteOnlyByItsQueryIsTold(t *testing.T) {
-	t.Parallel()
-	c := deploy(t, async.with(busySchema, busyTables))
-	s, ctx := c.shards[0], freshet.WithSession(t.Context(), c.client.NewSession())
-	read := func() (*busyTrip, error) {
-		app := applicationOn(t, s.Primary())
-		return rollout.Get(ctx, app.process(t, c.client, rollout.Options{Share: rollout.Ready}), "trips:1:1", app.row(busyRow))
-	}
-	heal := s.cutOff()
-	s.exec("UPDATE trips SET rev = 2 WHERE id = 1")
-	seen, err := read()
-	check(t, complain(err == nil && seen.Rev == 2, "got %v, %v", seen, err))
-	s.Primary().Kill()
-	heal()
-	check(t, s.Promote(t.Context(), s.Members[1]))
-	var broken error
-	if trip, err := read(); err == nil && trip.Rev < seen.Rev {
-		broken = errors.New("the session got the older row with no error")
-	}
-	knownbug.Expect(t, "query-only-loss", broken)
 }

@@ -248,7 +248,7 @@ func TestASessionLeavesFreshetOnlyOnceThePrimaryShowsWhatItSaw(t *testing.T) {
 	signalAll(backend, syscall.SIGCONT)
 	eventually(t, func() error { return errors.Join(read(off, session), read(fallingBack, cutOff)) })
 	eventually(t, func() error {
-		return errors.Join(read(reads, session), complain(!strings.Contains(session.Token(), "f1.0."), "the token is still %s", session.Token()))
+		return errors.Join(read(reads, session), complain(len(token.Seen(session.Token())) == 0, "the token is still %s", session.Token()))
 	})
 }
 
@@ -340,11 +340,10 @@ func TestASessionFallsBackBesideALongStatement(t *testing.T) {
 }
 
 // caughtUp returns the token of a session whose queries go to the replicas.
-func caughtUp() string {
+func caughtUp(lag time.Duration) string {
 	var session token.Session
-	for _, source := range []token.Source{token.FromPrimary, token.CaughtUp} {
-		session.Note(0, source, time.Unix(1, 0))
-	}
+	session.Note(0, token.FromPrimary, time.Unix(1, 0))
+	session.NoteCaughtUp(0, lag, time.Unix(1, 0))
 	return session.Text()
 }
 
@@ -365,7 +364,7 @@ func TestAQueryShowsAWriteThatOnlyAClientWithNoRolloutMadeAndRead(t *testing.T) 
 		})
 		return needs
 	}
-	check(t, complain(!needsPrimary(caughtUp()), "a session that has done nothing needs the primary"))
+	check(t, complain(!needsPrimary(caughtUp(time.Hour)), "a session that has done nothing needs the primary"))
 
 	inGo := func(held string) (string, error) {
 		session := c.resume(held)
@@ -382,7 +381,7 @@ func TestAQueryShowsAWriteThatOnlyAClientWithNoRolloutMadeAndRead(t *testing.T) 
 	for name, test := range map[string]struct {
 		held string
 		read func(string) (string, error)
-	}{"a new session": {"", inGo}, "one that had caught up": {caughtUp(), inGo}, "one of a Redis client": {caughtUp(), inRESP}} {
+	}{"a new session": {"", inGo}, "one that had caught up": {caughtUp(time.Hour), inGo}, "one of a Redis client": {caughtUp(time.Hour), inRESP}} {
 		c.shards[0].exec("UPDATE trips SET rev = rev + 1 WHERE id = 1")
 		held := test.held + "," + pgtest.Value[string](t, c.shards[0].Primary(), "SELECT freshet.token('trips:1:1')")
 		check(t, complain(needsPrimary(held), "%s: the write's own token leads to a replica", name))

@@ -3,11 +3,13 @@ package compare
 import (
 	"bytes"
 	"cmp"
+	"database/sql"
 	"database/sql/driver"
 	"encoding"
 	"encoding/json"
 	"fmt"
 	"reflect"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -40,6 +42,19 @@ type Value struct {
 	dynamic string
 }
 
+// opaque stands for any value that cannot be taken apart.
+var opaque = Value{kind: object, text: "an unexported value"}
+
+// Whole reports whether all of the answer could be taken apart. If not, it may differ from one with equal Fields.
+func (f Fields) Whole() bool {
+	for _, value := range f {
+		if value == opaque {
+			return false
+		}
+	}
+	return true
+}
+
 func (v Value) String() string {
 	if dynamic := v.dynamic; dynamic != "" {
 		v.dynamic = ""
@@ -67,6 +82,8 @@ type walker struct {
 	fields Fields
 	// within has the references that led here, since a row may point back at its parent.
 	within map[reference]bool
+	// filled says that this is within a type that decodes itself, and so can fill its unexported fields.
+	filled bool
 }
 
 type reference struct {
@@ -175,13 +192,33 @@ func (w walker) walkByKind(at Path, v reflect.Value) {
 	}
 }
 
+var decoders = []reflect.Type{reflect.TypeFor[json.Unmarshaler](), reflect.TypeFor[encoding.TextUnmarshaler](), reflect.TypeFor[sql.Scanner]()}
+
+// holdsData is false for what may be a handle: an interface with methods, or a pointer to a struct that does not decode itself.
+func holdsData(t reflect.Type) bool {
+	if t.Kind() == reflect.Pointer && t.Elem().Kind() == reflect.Struct {
+		return slices.ContainsFunc(decoders, t.Implements)
+	}
+	return t.Kind() != reflect.Interface || t.NumMethod() == 0
+}
+
 func (w walker) walkStruct(at Path, v reflect.Value) {
+	pointer := reflect.PointerTo(v.Type())
+	w.filled = w.filled || slices.ContainsFunc(decoders, pointer.Implements)
+	if !v.CanAddr() && v.CanInterface() {
+		addressable := reflect.New(v.Type()).Elem()
+		addressable.Set(v)
+		v = addressable
+	}
 	for field, value := range v.Fields() {
-		if field.IsExported() || field.Anonymous {
+		if w.filled && value.CanAddr() {
+			value = reflect.NewAt(field.Type, value.Addr().UnsafePointer()).Elem() // This one's methods can be called.
+		}
+		if field.IsExported() || field.Anonymous || w.filled && holdsData(field.Type) {
 			w.walk(at+"."+Path(field.Name), value)
 		} else if !value.IsZero() {
-			// Its methods are out of reach. But decoding leaves it zero, which is a mistake if the query fills it.
-			w.fields[at+"."+Path(field.Name)] = Value{kind: object, text: "an unexported value"}
+			// It may lead to what others change, such as a connection. But decoding leaves it zero, which is a mistake if the query fills it.
+			w.fields[at+"."+Path(field.Name)] = opaque
 		}
 	}
 }

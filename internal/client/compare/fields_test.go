@@ -63,3 +63,22 @@ func BenchmarkFieldsOf(b *testing.B) {
 		FieldsOf(r)
 	}
 }
+
+// money decodes itself.
+type money struct {
+	cents int64
+	at    time.Time
+}
+
+func (*money) UnmarshalJSON([]byte) error { return nil }
+
+func TestTheUnexportedFieldsOfATypeThatDecodesItselfAreCompared(t *testing.T) {
+	now := time.Now()
+	fare := func(cents int64, at time.Time) Fields { return FieldsOf(map[string]any{"fare": money{cents, at}}) }
+	if Equal(fare(1, now), fare(101, now)) || !Equal(fare(1, now), fare(1, now.UTC())) || !fare(1, now).Whole() {
+		t.Errorf("got %v", fare(1, now))
+	}
+	if FieldsOf(row{hidden: now}).Whole() {
+		t.Error("another type's unexported field counts as compared")
+	}
+}

@@ -33,7 +33,10 @@ func AfterDirectRead(held string, now time.Time) string {
 func (p *Part) OfDirectRead() bool { return p.Shard == noShard }
 
 // Seen reports whether a node made a part, for a row that had changed within the staleness bound, or whose change the primary did not show yet.
-func (p *Part) Seen() bool { return !p.Exact && !p.Open() }
+func (p *Part) Seen() bool { return !p.Exact && !p.Open() && !p.Queried() }
+
+// Queried reports whether package rollout made a part, for all that an application's own query may have shown. Unlike a node's, it names its database.
+func (p *Part) Queried() bool { return !p.Exact && !p.Open() && p.Database != 0 }
 
 // Seen returns those parts of a token.
 func Seen(held string) []Part {
@@ -47,7 +50,7 @@ func WritesAsSeen(held string) string {
 	parts, _ := Parse(nil, []byte(held)) // A node refuses a token that cannot be read.
 	parts = slices.DeleteFunc(parts, func(p Part) bool { return !p.Exact || p.Open() })
 	for i := range parts {
-		parts[i].Exact = false
+		parts[i].Exact, parts[i].Database = false, 0
 	}
 	return string(Append(nil, parts))
 }

@@ -31,7 +31,8 @@ const (
 	FromCache Source = iota
 	FromPrimary
 	FromReplica
-	// CaughtUp is no source. It has the time of the note that the replicas are known to have caught up with.
+	// CaughtUp is no source. It has the time of the note that the replicas are known to have caught up with,
+	// and its incarnation also holds a digest of the lag that was allowed for.
 	CaughtUp
 )
 
@@ -48,7 +49,7 @@ const NoKey = "LQ"
 
 // Notes returns those of a store, which is known by the badge of its first shard. The zero badge stands for any store.
 // The mark is unique to the last answers from the cache and the primary.
-func (s *Session) Notes(store keyspace.Badge) (notes Notes, mark []byte) {
+func (s *Session) Notes(store keyspace.Badge, lag time.Duration) (notes Notes, mark []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.held == nil {
@@ -63,7 +64,7 @@ func (s *Session) Notes(store keyspace.Badge) (notes Notes, mark []byte) {
 		if part.source() > CaughtUp || of != store && of != 0 && store != 0 {
 			continue
 		}
-		if at.After(notes[part.source()]) {
+		if at.After(notes[part.source()]) && (part.source() != CaughtUp || part.Incarnation == noteName(of, CaughtUp)|lagDigest(lag)) {
 			notes[part.source()] = at
 		}
 		if part.source() <= FromPrimary {
@@ -72,6 +73,18 @@ func (s *Session) Notes(store keyspace.Badge) (notes Notes, mark []byte) {
 		}
 	}
 	return notes, mark
+}
+
+// Salt returns bytes that no other session has, once this one has notes.
+func (s *Session) Salt() []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.past() != Noted {
+		return nil
+	}
+	note := s.held.notes[slices.IndexFunc(s.held.notes, isSalt)]
+	note.Key = nil
+	return note.appendTo(nil)
 }
 
 // Past is what a session can tell of its earlier reads and writes.
@@ -105,15 +118,47 @@ func (s *Session) past() Past {
 
 // Note records an answer.
 func (s *Session) Note(store keyspace.Badge, from Source, at time.Time) {
+	s.note(noteName(store, from), at)
+}
+
+// NoteCaughtUp records that replicas of some lag have all the answers up to that of a time.
+func (s *Session) NoteCaughtUp(store keyspace.Badge, lag time.Duration, with time.Time) {
+	s.note(noteName(store, CaughtUp)|lagDigest(lag), with)
+}
+
+func noteName(store keyspace.Badge, from Source) Incarnation {
+	return IncarnationOf(0) | Incarnation(store)<<sourceBits | Incarnation(from)
+}
+
+// lagDigest fills the 11 bits above the store's. By a prime, no two whole numbers of seconds under half an hour have the same.
+func lagDigest(lag time.Duration) Incarnation {
+	return Incarnation(lag.Milliseconds()%2039) << (sourceBits + 16)
+}
+
+// Renew is for a token that may take the place of a later one, as in a slow response's cookies. For
+// each note that has changed, it makes one of now, so that nobody takes the replicas to have caught up.
+func (s *Session) Renew(unchanged func(note Part) bool) {
+	parts, _ := Parse(nil, []byte(s.Text())) // A session's own token is well formed.
+	parts = slices.DeleteFunc(parts, func(p Part) bool { return !p.IsNote() || unchanged(p) })
+	for _, source := range []Source{FromPrimary, FromReplica} {
+		for _, note := range parts {
+			if max(note.source(), FromPrimary) == source {
+				s.NoteNow(keyspace.Badge(note.Incarnation>>sourceBits), source)
+			}
+		}
+	}
+}
+
+func (s *Session) note(name Incarnation, at time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if past := s.past(); past != Noted {
-		s.holdings().addNotes(newNote(IncarnationOf(0)|Incarnation(salt), time.UnixMilli(rand.Int64N(int64(unread)))))
+		s.holdings().addNotes(newNote(noteName(0, salt), time.UnixMilli(rand.Int64N(int64(unread)))))
 		if past == Unknown {
-			s.held.addNotes(newNote(IncarnationOf(0)|Incarnation(FromPrimary), at))
+			s.held.addNotes(newNote(noteName(0, FromPrimary), at))
 		}
 	}
-	s.held.addNotes(newNote(IncarnationOf(0)|Incarnation(store)<<sourceBits|Incarnation(from), at))
+	s.held.addNotes(newNote(name, at))
 }
 
 // NoteNow is Note for an answer that is about to be given. It becomes the latest, even if another process's clock is ahead.

@@ -139,8 +139,8 @@ func TestNotesReachOtherServicesButNoNode(t *testing.T) {
 		t.Errorf("a node got %q", sent.Text)
 	}
 	resumed := holding(t, token.WithoutKeys(s.Carry().Text))
-	own, _ := resumed.Notes(0x9000)
-	if others, _ := resumed.Notes(0x9001); !own[token.FromPrimary].Equal(now) || !own[token.FromCache].IsZero() || others != (token.Notes{}) {
+	own, _ := resumed.Notes(0x9000, 0)
+	if others, _ := resumed.Notes(0x9001, 0); !own[token.FromPrimary].Equal(now) || !own[token.FromCache].IsZero() || others != (token.Notes{}) {
 		t.Errorf("%q has the notes %v", resumed.Text(), own)
 	}
 }
@@ -157,7 +157,7 @@ func TestOnlyASessionWithAnUnknownPastIsAheadInEveryStore(t *testing.T) {
 	for s, want := range map[*token.Session]bool{new(token.Session): false, holding(t, ""): true, holding(t, at100): true} {
 		past := s.Past()
 		s.NoteNow(0x9000, token.FromReplica)
-		if others, _ := s.Notes(0x9001); others[token.FromPrimary].IsZero() == want {
+		if others, _ := s.Notes(0x9001, 0); others[token.FromPrimary].IsZero() == want {
 			t.Errorf("with past %d, another store has the notes %v", past, others)
 		}
 	}
@@ -170,7 +170,7 @@ func TestAReadByAServiceThatMakesNoNotesIsNoted(t *testing.T) {
 		sent := s.Carry()
 		parts, _ := token.Parse(nil, []byte(sent.Text))
 		s.Return(sent, string(token.Append(nil, slices.DeleteFunc(parts, func(p token.Part) bool { return dropsSalt && p.IsSalt() }))))
-		if notes, _ := s.Notes(0x9000); notes[token.FromPrimary].IsZero() == dropsSalt {
+		if notes, _ := s.Notes(0x9000, 0); notes[token.FromPrimary].IsZero() == dropsSalt {
 			t.Errorf("the salt was dropped: %t; the notes are %v", dropsSalt, notes)
 		}
 	}
