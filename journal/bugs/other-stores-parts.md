@@ -9,8 +9,11 @@ A token has a part for each of 200 shards of one store. A store of one shard ref
 ## Cause
 `token.MaxParts` goes by the node's own shards, but `Layout.Shorten` counts every store's parts against it.
 
-## Still open
-No fix was tried. The limit bounds the parsing that a waiting read costs a shared thread, and other stores' parts cost as much. To leave them out of the count, a node must first set them aside while the read waits.
+## Fix
+Only the node's own store's parts count. The limit bounds the parsing that a waiting read costs a shared thread. But a part that names another store is long, so under a thousand fit in a token, fewer than a store of 64 shards allows of its own.
+
+## Cost
+A small store's waiting read can cost as much as a large one's.
 
 ## Test
-`TestASessionThatWroteAllOverALargeStoreCanReadASmallOne` is expected to fail. Its node is real, and it makes up the large store's token.
+`TestASessionThatWroteAllOverALargeStoreCanReadASmallOne`. Its node is real, and it makes up the large store's token.

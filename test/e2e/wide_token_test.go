@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -28,5 +27,6 @@ func TestASessionThatWroteAllOverALargeStoreCanReadASmallOne(t *testing.T) {
 		return tooMany
 	}
 	check(t, readAfterWritesTo(100))
-	knownbug.Expect(t, "other-stores-parts", readAfterWritesTo(200))
+	check(t, readAfterWritesTo(200))
+	check(t, readAfterWritesTo(750))
 }

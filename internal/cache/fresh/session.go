@@ -232,8 +232,15 @@ func (l *Layout) Shorten(unknown *UnknownParts, r *Read) ([]byte, error) {
 		return nil, err
 	}
 	parts := token.Compact(t.parts)
-	if len(parts) > most {
-		last := &overgrown{bytes.Clone(r.Token), len(parts)}
+	// Other stores may be larger. Only the token's length bounds their parts, to under a thousand.
+	own := 0
+	for i := range parts {
+		if !l.alien(&parts[i]) {
+			own++
+		}
+	}
+	if own > most {
+		last := &overgrown{bytes.Clone(r.Token), own}
 		unknown.refused.Store(last)
 		return nil, last.refusal(most)
 	}
