@@ -155,3 +155,15 @@ func TestARevalidatedResponseReplacesNoOtherCallersToken(t *testing.T) {
 		t.Errorf("the visitor's token %q replaces the user's", stored.Get(freshet.TokenHeader))
 	}
 }
+
+func TestTheExampleSendsNoTokenWhereAProxyRedirects(t *testing.T) {
+	routes := http.NewServeMux()
+	routes.HandleFunc("/echo", echo)
+	routes.Handle("/write", new(freshet.Client).Middleware(adding(t, onShard1)))
+	routes.Handle("/near", http.RedirectHandler("/echo", http.StatusFound))
+	routes.Handle("/away", http.RedirectHandler(serve(t, http.HandlerFunc(echo)).String(), http.StatusFound))
+	got := browse(t, routes, `await call("/write"); console.log(await call("/away")); console.log(await call("/near"))`)
+	if want := "GET ||\nGET ||" + onShard1; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}

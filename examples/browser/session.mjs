@@ -14,9 +14,10 @@ export function newSession() {
     const headers = new Headers(options.headers);
     headers.set("Freshet-Token", token);
     // fetch would hide a redirect and its token, so the middleware is asked to leave the following to us.
-    if ((options.redirect ?? "follow") === "follow") headers.set("Freshet-Location", "?");
+    if (follows(options)) headers.set("Freshet-Location", "?");
 
-    const response = await fetch(url, { ...options, headers });
+    const redirect = follows(options) && seesRedirects ? "manual" : options.redirect;
+    const response = await fetch(url, { ...options, headers, redirect });
     // A response from a cache, or from a proxy's error page, did not start from our token.
     if (response.headers.get("Freshet-Token-Replaces") === digest(token)) {
       sent.forEach((entry) => held.delete(entry));
@@ -30,7 +31,8 @@ export function newSession() {
     take(new Headers(options.headers));
     for (let redirects = 0; redirects <= 20; redirects++) {
       const response = await send(url, options);
-      const location = response.headers.get("Freshet-Location");
+      const redirected = follows(options) && [301, 302, 303, 307, 308].includes(response.status);
+      const location = response.headers.get("Freshet-Location") ?? (redirected ? response.headers.get("Location") : null);
       if (location === null) return response;
       await response.body?.cancel();
 
@@ -47,6 +49,12 @@ export function newSession() {
     throw new TypeError("too many redirects");
   };
 }
+
+const follows = (options) => (options.redirect ?? "follow") === "follow";
+
+// A proxy's own redirect has no Freshet-Location. A browser hides it, but sends the token on only to an origin
+// that allows that header. Other runtimes would send it anywhere.
+const seesRedirects = globalThis.location === undefined;
 
 // unpack returns the URL and options that a Request stands for. It reads the body, which a redirect may need again.
 async function unpack(input, options) {
