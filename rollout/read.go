@@ -76,7 +76,9 @@ func (r read[Answer]) serveFromFreshet(ctx context.Context, s *session, strict b
 		r.shadow.start(ctx, r.sources(), nil)
 	}
 	if err == nil {
-		r.fromFreshet.Add(1)
+		if r.fromFreshet.Add(1)%servedEvery == 1 {
+			r.served.Store(new(r.key))
+		}
 		return answer, nil
 	}
 	r.shadow.noteError(err)
@@ -117,23 +119,20 @@ func (r read[Answer]) get(ctx context.Context, s *session, strict bool) (row fre
 }
 
 func (r read[Answer]) fallBack(ctx context.Context, s *session, failure error) (Answer, error) {
-	parts := r.primaries.own(ctx, s.held.Text)
-	looking, stop := context.WithTimeout(ctx, bound)
+	asking, stop := context.WithCancel(ctx)
 	defer stop()
-	if unshown := r.primaries.await(looking, parts); unshown != nil {
+	nodes := r.settle(asking, r.key, r.primaries.own(ctx, s.held.Text))
+	if unshown := nodes.await(ctx, r.primaries); unshown != nil {
 		return r.fail(errors.Join(failure, unshown))
 	}
-	return r.checkedQuery(ctx, s, true, &settling{parts: parts}, &r.fellBack)
+	return r.checkedQuery(ctx, s, true, nodes, &r.fellBack)
 }
 
 func (r read[Answer]) serveFromQuery(ctx context.Context, s *session, parts []token.Part, movedBack bool) (Answer, error) {
 	ahead := movedBack || s.past == token.Unknown || s.justLeftFreshet() || slices.ContainsFunc(parts, s.recent)
-	if len(parts) == 0 {
-		return r.checkedQuery(ctx, s, ahead, new(settling), &r.fromQuery)
-	}
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
-	nodes := settle(asking, r.client, r.key, parts)
+	nodes := r.settle(asking, r.key, parts)
 	if unshown := nodes.await(ctx, r.primaries); unshown != nil {
 		return r.fail(unshown)
 	}

@@ -54,6 +54,8 @@ type Rollout struct {
 	fallbacks allowance
 	primaries *primaries
 	shadow    *shadow
+	// served is a key that Freshet has lately answered.
+	served atomic.Pointer[string]
 	// probeFailed is when no node last answered a question that a read can do without.
 	probeFailed atomic.Pointer[time.Time]
 

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -23,13 +24,19 @@ type settling struct {
 // settleTime is how long nodes take to drop a new part, with time to spare.
 const settleTime = bound + time.Second
 
-// settle goes on until ctx ends.
-func settle(ctx context.Context, client *freshet.Client, key string, parts []token.Part) *settling {
+// servedEvery spares most hits a write to memory that all share.
+const servedEvery = 64
+
+// settle goes on until ctx ends. Any read will do, so it also tries another key than one that Freshet may be refusing.
+func (r *Rollout) settle(ctx context.Context, key string, parts []token.Part) *settling {
+	if len(parts) == 0 {
+		return &settling{shown: context.Background()}
+	}
 	shown, allShown := context.WithCancel(context.Background())
-	s := &settling{parts: parts, shown: shown}
+	s, keys := &settling{parts: parts, shown: shown}, []string{key, *cmp.Or(r.served.Load(), &key)}
 	go func() {
-		for ctx.Err() == nil {
-			if s.ask(ctx, client, key) && !slices.ContainsFunc(s.left(), func(part token.Part) bool { return part.Seen() }) {
+		for turn := 0; ctx.Err() == nil; turn++ {
+			if s.ask(ctx, r.client, keys[turn%len(keys)]) && !slices.ContainsFunc(s.left(), func(part token.Part) bool { return part.Seen() }) {
 				allShown()
 				return
 			}

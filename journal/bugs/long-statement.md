@@ -9,13 +9,13 @@ To an ordinary role, a writer that only computes looks like one that has logged 
 
 ## Fix
 Keepers can tell the two apart, since they have each commit's id, and nodes drop a part only once the primary shows it. So at a share of 0 they are asked as well, and either answer frees the session.
-A fallback, or a read while no node answers, is still refused: nothing then rules out a stalled commit.
+A fallback asks them too, in turn by its own key and by one that they have lately served.
 
 ## Cost
 Beside a long statement, a session's first query waits for up to 3 s.
 
 ## Test
-`TestASessionLeavesFreshetBesideALongStatement`.
+`TestASessionLeavesFreshetBesideALongStatement` and `TestASessionFallsBackBesideALongStatementWhileNodesServeOtherKeys`.
 
 ## Still open
-The refused fallback. `TestASessionFallsBackBesideALongStatement` is expected to fail. Its primary is real, and a fake node refuses the read.
+While no node answers any read, nothing rules out a stalled commit: the primary shows the same locks, query and lack of a wait for both. `TestASessionFallsBackBesideALongStatement` is expected to fail. Its primary is real, and a fake node refuses the read.

@@ -308,6 +308,27 @@ func TestASessionStaysOnItsQueryWhileThatShowsWhatTheQuorumLacks(t *testing.T) {
 	})
 }
 
+func TestASessionFallsBackBesideALongStatementWhileNodesServeOtherKeys(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, quorum.with(busySchema, busyTables))
+	s := c.shards[0]
+	app, session := applicationOn(t, s.Primary()), c.client.NewSession()
+	reads := app.process(t, c.client, rollout.Options{Share: 1})
+	read := func(key string) error {
+		_, err := rollout.Get(freshet.WithSession(t.Context(), session), reads, key, app.row(busyRow))
+		return err
+	}
+	eventually(t, func() error {
+		s.exec("UPDATE trips SET rev = rev + 1 WHERE id = 1")
+		return errors.Join(read("trips:1:1"), complain(len(token.Seen(session.Token())) > 0, "the session has seen no change"))
+	})
+	batch := pgtest.Connect(t, s.Primary().DSN).PgConn()
+	batch.Exec(t.Context(), "UPDATE trips SET rev = 2 WHERE id = 3; DO 'BEGIN LOOP END LOOP; END'")
+	defer s.exec("SELECT pg_terminate_backend($1)", batch.PID())
+	s.await(s.Primary(), fmt.Sprintf("SELECT backend_xid IS NOT NULL FROM pg_stat_activity WHERE pid = %d", batch.PID()))
+	eventually(t, func() error { return read("unserved:1") })
+}
+
 func TestASessionFallsBackBesideALongStatement(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, quorum.with(busySchema, busyTables))
