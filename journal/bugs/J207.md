@@ -11,6 +11,7 @@ By default redis-py replaces the address that it was given with those in `CLUSTE
 
 ## Fix
 The manual now gives `dynamic_startup_nodes=False`. No node can mend it: the client contacts none while the old addresses last, and the only way into its list would be to name the Service as a holder of slots, which leads to any pod.
+Only addresses that outlast a roll would spare the setting. For that the chart would need a StatefulSet, [which cannot warm a new pod before the old one leaves](../kubernetes.md).
 
 ## Cost
 A setting.

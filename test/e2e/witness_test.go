@@ -12,8 +12,10 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/freshettest"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/rollout"
 )
 
@@ -171,4 +173,31 @@ func TestAPrimaryDoesNotTakeASessionBehindItsReplica(t *testing.T) {
 	_ = read()
 	signalAll(receiver, syscall.SIGCONT)
 	eventually(t, read)
+}
+
+func TestAQuerysPositionIsOfTheShardThatOwnsItsKey(t *testing.T) {
+	layouts := map[string]layout{}
+	for name, routing := range map[string]string{"hash": "{by: hash, function: crc32, buckets: 8}", "range": "{by: range, buckets: 3, bounds: [5, 10]}"} {
+		layouts[name] = layout{shards: 2, settings: "routing: " + routing}
+	}
+	variants(t, layouts, func(t *testing.T, l layout) {
+		c := prepare(t, l.with("CREATE TABLE trips (id bigint PRIMARY KEY)", "trips"))
+		var options rollout.Options
+		for _, s := range c.shards {
+			options.Primaries = append(options.Primaries, rollout.On(applicationOn(t, s.Primary()).QueryRow))
+		}
+		client := freshettest.New(t).Client
+		reads, err := rollout.New(client, options)
+		check(t, err)
+		for id := range 16 {
+			session := client.NewSession()
+			eventually(t, func() error {
+				_, err := rollout.Get(freshet.WithSession(t.Context(), session), reads, tripKey(id), func(context.Context) (*int, error) { return &id, nil })
+				return errors.Join(err, complain(session.Token() != "", "the token is empty"))
+			})
+			parts, err := token.Parse(nil, []byte(session.Token()))
+			check(t, err)
+			c.shards[parts[0].Shard].exec("SELECT freshet.token($1)", tripKey(id)) // It fails for another shard's key.
+		}
+	})
 }
