@@ -19,13 +19,16 @@ So only another session can end it. Once a second, each keeper's probe looks for
 It first knew a fill by its role and `application_name` alone. A second reader (a model) found that PgBouncer 1.18 leaves that name on the session for a next client that sets none, so an application's
 long transaction was taken for a fill if the pooler gave both one role. The session's last statement must now also start with the comment that all of a fill's have.
 
-**What is left** is a tier with no node that still runs, and a pooler that does not pass on `application_name`.
+That left a tier with no node that still runs. So on a Unix socket, a batch's lookups are now cursors `WITH HOLD`, and a second transaction sends their rows once the lock is gone.
+Values are printed only then, so the settings and the checks of types are made there too.
 
-Not built: a cursor `WITH HOLD`, which would give up the lock before any row is sent but copy every row; and sending a pooled batch as one message, which would put keys into the SQL's text.
+**What is left** is a half-sent batch behind a pooler on PostgreSQL 16, with no other node, or no `application_name`.
+
+Not built: sending a pooled batch as one message, which would put keys into the SQL's text; and a session that sleeps on the server and then ends stuck fills, whose snapshots would hold up a replica's replay.
 
 ## Cost
-One more setting in each pooled transaction, and one more statement a second in each probe.
+One more setting in each pooled transaction, and one more statement a second in each probe. On a Unix socket, each key is planned anew, and each key of a look-up takes a round trip.
 
 ## Test
-`TestAPooledFillThatIsHalfSentGivesUpItsLock` fails without the fix, and is expected to fail on PostgreSQL 16. `TestAFillThatIsNeverReadOverAUnixSocketGivesUpItsLock` is expected to fail. Neither has a second node.
+`TestAPooledFillThatIsHalfSentGivesUpItsLock` fails without the fix, and is expected to fail on PostgreSQL 16. `TestAFillThatIsNeverReadOverAUnixSocketGivesUpItsLock` fails without the cursors. Neither has a second node.
 `TestAnotherNodesProbesEndAFrozenFillAndNothingElse` fails without the probes' look.

@@ -61,6 +61,10 @@ type conn struct {
 	// pooled says that each transaction may get another session, which other clients share. So
 	// nothing is prepared, and settings are made anew each time.
 	pooled bool
+	// staged says that the session is on a Unix socket: see stage. No plan of a cursor is kept, so it counts as pooled too.
+	staged bool
+	// own says that the session is not a pooler's.
+	own bool
 	// checksCode says that the member had freshet.readable at lookedAt.
 	checksCode bool
 	lookedAt   time.Time
@@ -143,15 +147,17 @@ func connect(ctx context.Context, task postgres.Task, member string, options Opt
 func (c *conn) start() error {
 	// A pooler greets its clients with a process id of its own making.
 	c.allow(silence)
-	results, err := c.pg.Exec(context.Background(), begin+"; SELECT pg_catalog.pg_backend_pid(), "+hasCheckSQL+"; COMMIT").ReadAll()
+	results, err := c.pg.Exec(context.Background(), begin+"; SELECT pg_catalog.pg_backend_pid(), "+hasCheckSQL+", pg_catalog.inet_server_addr() IS NULL; COMMIT").ReadAll()
 	if err != nil {
 		return err
 	}
-	if len(results) != 3 || len(results[1].Rows) != 1 || len(results[1].Rows[0]) != 2 {
+	if len(results) != 3 || len(results[1].Rows) != 1 || len(results[1].Rows[0]) != 3 {
 		return errReply
 	}
-	c.checksCode, c.lookedAt = string(results[1].Rows[0][1]) == "t", time.Now()
-	if c.pooled = string(results[1].Rows[0][0]) != strconv.FormatUint(uint64(c.pg.PID()), 10); c.pooled {
+	found := results[1].Rows[0]
+	c.own = string(found[0]) == strconv.FormatUint(uint64(c.pg.PID()), 10)
+	c.checksCode, c.lookedAt, c.staged = string(found[1]) == "t", time.Now(), string(found[2]) == "t"
+	if c.pooled = !c.own || c.staged; !c.own {
 		return nil
 	}
 	session := maps.Clone(fillSettings)
@@ -168,7 +174,7 @@ func (c *conn) lookup(plan string) (*lookup, error) {
 		return l, nil
 	}
 	c.task.Leave()
-	l, err := compile(plan, c.pooled, c.checksCode)
+	l, err := compile(plan, c.pooled, c.staged, c.checksCode)
 	if err != nil {
 		return nil, err
 	}
@@ -213,7 +219,7 @@ func (c *conn) newName() string {
 	return "freshet_" + strconv.Itoa(c.statements)
 }
 
-// add appends a statement to the next round trip. Only a lookup has parameters, and only its result can change and needs describing.
+// add appends a statement to the next round trip. Only a lookup has parameters that are not nil, and only its result can change and needs describing.
 func (c *conn) add(sql string, parameters [][]byte, parameterFormats, resultFormats []int16) {
 	frontend := c.pg.Frontend()
 	if c.pooled && sql != c.unnamed {
@@ -271,7 +277,7 @@ func (c *conn) exec(sql string) {
 
 // beat keeps the member from ending an unused session. A pooler's sessions are not ours to keep.
 func (c *conn) beat() {
-	if !c.pooled {
+	if c.own {
 		c.exec("-- ping")
 	}
 }

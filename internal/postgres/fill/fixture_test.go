@@ -1,6 +1,8 @@
 package fill_test
 
 import (
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -17,6 +19,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/sandbox/ports"
 	"github.com/freshet/freshet/internal/lab/sandbox/proc"
+	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
@@ -38,6 +41,7 @@ var contrary = map[string]string{
 	"extra_float_digits":            "-5",
 	"bytea_output":                  "escape",
 	"enable_partition_pruning":      "off",
+	"unix_socket_directories":       ".", // for bySocket
 }
 
 // fixture is a shard that caches the table t, and a filler.
@@ -142,6 +146,31 @@ func eachRoute(t *testing.T, test func(t *testing.T, route func(*pgshard.Member)
 		t.Parallel()
 		test(t, func(m *pgshard.Member) string { return startPooler(t, m) })
 	})
+	t.Run("socket", func(t *testing.T) {
+		t.Parallel()
+		test(t, func(m *pgshard.Member) string { return bySocket(t, m) })
+	})
+}
+
+// bySocket returns a URL of a member's Unix socket. It goes through a link, since a socket's path must be short.
+func bySocket(t *testing.T, m *pgshard.Member) string {
+	t.Helper()
+	_, port, _ := strings.Cut(m.Addr, ":")
+	link := filepath.Join(os.TempDir(), "freshet-"+rand.Text())
+	if err := os.Symlink(m.DataDir, link); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = os.Remove(link) })
+	hba := filepath.Join(link, "pg_hba.conf")
+	rules, err := os.ReadFile(hba)
+	shardtest.Must(t, errors.Join(err, os.WriteFile(hba, append([]byte("local all all trust\n"), rules...), 0o600)))
+	pgtest.Exec(t, m, "SELECT pg_reload_conf()")
+	url := fmt.Sprintf("postgres://%s@/postgres?host=%s&port=%s", pgshard.TierRole, link, port)
+	shardtest.Await(t, "the socket takes a login", func() bool {
+		conn, err := pgconn.Connect(t.Context(), url)
+		return err == nil && conn.Close(t.Context()) == nil
+	})
+	return url
 }
 
 // startPooler puts PgBouncer before a member, with two sessions taken in turn by transactions.
