@@ -52,8 +52,6 @@ type Checker struct {
 	Violation *Violation
 	// NodesForget says that nodes may start after a restore. They may shed a part before they hear of it.
 	NodesForget bool
-	// NodeWasLost says that one has been killed, paused or cut off from the others, perhaps with news that it alone had.
-	NodeWasLost bool
 	// ExcuseTwins allows for known issue TH8: a writer's token that names no run is the same on the primary and on its twin.
 	ExcuseTwins bool
 

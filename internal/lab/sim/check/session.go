@@ -86,6 +86,8 @@ type Place struct {
 	// Run is the one that it was given under, to a writer or else by a node.
 	Run    token.Incarnation
 	Writer bool
+	// Untold says that a node was killed, paused or cut off just when it was given.
+	Untold bool
 }
 
 // rememberedRuns is how many the manual says that nodes keep.
@@ -96,7 +98,7 @@ const rememberedRuns = 16
 func (c *Checker) cannotBeShown(p Place) bool {
 	end, noted := p.Shard.Noted(p.Run)
 	forgotten := !noted && p.Shard.Promotions+p.Shard.Restarts >= rememberedRuns
-	return p.Run != 0 && (!noted && !p.Shard.NotesAllWriters() || !p.Writer && (c.NodeWasLost || forgotten) && p.Position.LSN > end)
+	return p.Run != 0 && (!noted && !p.Shard.NotesAllWriters() || !p.Writer && (p.Untold || forgotten) && p.Position.LSN > end)
 }
 
 // Lost judges the answer that the store has lost one of some places that the session held. The session
