@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/freshet/freshet/internal/client/pgxtx"
+	"github.com/freshet/freshet/internal/model/token"
 )
 
 // Commit is for a transaction that other code has begun; prefer Write. It commits tx in place of
@@ -81,11 +82,13 @@ const (
 		"CASE WHEN NOT pg_catalog.pg_is_in_recovery() THEN pg_catalog.pg_current_wal_insert_lsn() END), false), " +
 		"pg_catalog.pg_current_xact_id_if_assigned(), pg_catalog.set_config('client_min_messages', 'warning', true)"
 	// tokenSQL's comment spares it the waits by which freshet.token makes up for seeing neither.
+	// Its last comment lets the function record the token's position, which the batch then commits.
 	// The function is to judge the commit's own synchronous_commit, and not the session's.
 	tokenSQL = "SELECT freshet.token(VARIADIC $1::pg_catalog.text[]) /* commit observed */, pg_catalog.pg_backend_pid() WHERE " +
-		"pg_catalog.set_config('synchronous_commit', pg_catalog.split_part(pg_catalog.current_setting('freshet.commit'), ' ', 1), true) IS NOT NULL"
-	// reopenSQL gives database/sql something to commit.
+		"pg_catalog.set_config('synchronous_commit', pg_catalog.split_part(pg_catalog.current_setting('freshet.commit'), ' ', 1), true) IS NOT NULL /* ends its transaction */"
+	// reopenSQL and chainSQL commit the token's transaction, and give database/sql another to commit.
 	reopenSQL = "BEGIN READ ONLY"
+	chainSQL  = "COMMIT AND CHAIN"
 )
 
 // spent is a context with which a pgx.Tx does its bookkeeping but sends nothing.
@@ -210,9 +213,12 @@ func (r *commitReply) note(message pgproto3.BackendMessage) {
 	case *pgproto3.NoticeResponse:
 		// The warning has no code of its own, and its text is in the server's language. Deferred
 		// triggers may warn too.
-		if r.step == stepCommit && m.SeverityUnlocalized == "WARNING" && m.File == "syncrep.c" {
+		if m.SeverityUnlocalized != "WARNING" || m.File != "syncrep.c" {
+			return
+		} else if r.step == stepCommit {
 			r.warning = m.Message
 		}
+		r.doubtRecord()
 	case *pgproto3.CommandComplete:
 		if r.step == stepCommit {
 			r.committed = string(m.CommandTag) == "COMMIT"
@@ -220,8 +226,12 @@ func (r *commitReply) note(message pgproto3.BackendMessage) {
 		r.step++
 	case *pgproto3.ErrorResponse:
 		r.failure = pgconn.ErrorResponseToPgError(m)
+		r.doubtRecord()
 	}
 }
+
+// doubtRecord is for when the token's own transaction has not ended well. The write is durable all the same.
+func (r *commitReply) doubtRecord() { r.token = token.Unrecorded(r.token) }
 
 // The SQLSTATEs with which freshet.token refuses a commit of too low a durability, and another shard's key.
 const notDurable, notOwned = "55000", "FR002"

@@ -71,6 +71,7 @@ func (b *commitBatch) encode(savepoint string, names statementNames) (err error)
 	queue(tokenSQL, b.keyArray)
 	if b.reopen {
 		queue(reopenSQL)
+		queue(chainSQL)
 	}
 	add(&pgproto3.Sync{})
 	return err
@@ -80,6 +81,7 @@ func (b *commitBatch) encode(savepoint string, names statementNames) (err error)
 func (b *commitBatch) send(ctx context.Context) (commitReply, error) {
 	reply := commitReply{step: b.first}
 	if broken := exchange(ctx, b.conn, b.encoded, reply.note); broken != nil {
+		reply.doubtRecord()
 		return reply, broken
 	}
 	if reply.stumbled() && preparedOn(b.conn) != nil {

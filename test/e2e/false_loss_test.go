@@ -1,13 +1,9 @@
 package e2e
 
 import (
-	"errors"
 	"os"
 	"os/exec"
 	"testing"
-
-	"github.com/freshet/freshet"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 )
 
 // setAside copies a lone primary's disk. The copy can be restored after another.
@@ -63,8 +59,7 @@ func TestAWriteThatASecondRestoreBringsBackIsNotLost(t *testing.T) {
 		c := prepare(t, solo)
 		survivor, loser := c.restoreTwice(seen)
 		c.isToldOnce(loser, "trips:2", tripRow(2, 0))
-		_, err := c.answer(c.resume(survivor).Get, "trips:1")
-		knownbug.Expect(t, "returned-log", complain(!errors.Is(err, freshet.ErrWriteLost), "a write that is there was reported lost: %v", err))
+		c.reads(c.resume(survivor).Get, "trips:1", tripRow(1, 1))
 	})
 }
 
@@ -135,7 +130,7 @@ func TestACrashAndARestartThatNoNodeSawLoseNothingWithNoWriteBetween(t *testing.
 	check(t, s.Primary().Start(t.Context()))
 	s.restart(s.Primary())
 	c.start(1)
-	c.expectAlarm(token)
+	c.reads(c.resume(token).Get, "trips:1", tripRow(1, 1))
 }
 
 func TestARestartThatNoNodeSawLosesNothingWithoutTheInterlock(t *testing.T) {
@@ -145,14 +140,5 @@ func TestARestartThatNoNodeSawLosesNothingWithoutTheInterlock(t *testing.T) {
 	token := c.tokenOf(s.Primary(), 1, 1)
 	s.restart(s.Primary())
 	c.start(1)
-	c.expectAlarm(token)
-}
-
-// expectAlarm takes the token of a write to trip 1 that survives, though nothing shows it.
-func (c *tier) expectAlarm(token string) {
-	_, err := c.answer(c.resume(token).Get, "trips:1")
-	if !errors.Is(err, freshet.ErrWriteLost) {
-		check(c.T, err)
-	}
-	knownbug.Expect(c.T, "D208", err)
+	c.reads(c.resume(token).Get, "trips:1", tripRow(1, 1))
 }

@@ -121,5 +121,5 @@ func TestARestoreFromTheMiddleOfARunAndACrashThatNoNodeSawAreReported(t *testing
 	s.Primary().Kill()
 	check(t, s.Primary().Start(t.Context()))
 	c.start(1)
-	knownbug.Expect(t, "K4", c.untold(c.resume(loser), "trips:1"))
+	c.isToldOnce(loser, "trips:1", tripRow(1, 0))
 }

@@ -139,7 +139,7 @@ func (r *Record) knows(part *token.Part, arrived clock.Instant) bool {
 		return current && !part.Unread()
 	}
 	// A primary that no longer has what it had flushed was rolled back, memory and all.
-	if rolledBack := at.LSN > r.held.get() && r.seen.get() >= arrived; rolledBack && current && part.Exact {
+	if rolledBack := part.Asks() > r.held.get() && r.seen.get() >= arrived; rolledBack && current && part.Exact {
 		return false
 	}
 	for i := range r.runCount.upTo(MaxRuns) {

@@ -30,10 +30,23 @@ const (
 //
 // A part is lost only on news that is later than the read. Until then the store may have gone back to the part's log.
 func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
-	g, at := &v.Lineage, part.Position
-	if end, onHistory := v.History.End(at.Timeline); flaw.On(flaw.Incarnation) && onHistory && at.LSN <= end {
+	if end, onHistory := v.History.End(part.Position.Timeline); flaw.On(flaw.Incarnation) && onHistory && part.Position.LSN <= end {
 		return familiar, end
 	}
+	f, end := v.infer(part, arrived)
+	if !part.Exact || part.Incarnation == v.Lineage.Current || v.disowns(part) {
+		return f, end
+	} else if f >= doubtful && v.hasRecordOf(part) {
+		return foreign, end
+	} else if f < doubtful && part.Recorded() && part.Asks() > v.Lineage.recordedEnd(part.Incarnation) {
+		return lostIf(v.confirmed(arrived) && v.Lineage.progress.Seen >= arrived), 0
+	}
+	return f, end
+}
+
+// infer is judge by all but the database's record of how far each run got, which overrules it: see reach.go.
+func (v *View) infer(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
+	g, at := &v.Lineage, part.Position
 	r := g.find(part)
 	if r == nil && !part.Open() && g.awaitsRecall(part) {
 		return doubtful, 0
@@ -70,7 +83,7 @@ func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 		return lostIf(v.confirmed(arrived)), end
 	case g.upgraded(r) || v.disowns(part): // of another database on the same server, or from before a new set-up
 		return foreign, end
-	case part.Exact && r.name == g.Current && at.LSN > g.progress.Held && g.progress.Seen >= arrived:
+	case part.Exact && r.name == g.Current && part.Asks() > g.progress.Held && g.progress.Seen >= arrived:
 		// It no longer has what it had flushed: its machine was rolled back, memory and all.
 		return lostIf(v.confirmed(arrived)), g.progress.Held
 	}
@@ -126,6 +139,7 @@ func (v *View) judgeStranger(part *token.Part, arrived clock.Instant) (fate, wal
 	case n < 0, g.notes[n].Replaced, n > 0 && g.notes[n-1].Replaced && at.LSN < g.notes[n].Began:
 	case g.notes[n].Upgraded && at.LSN <= g.notedEnd(n) && v.mayPrecedeUpgrade(part):
 		return foreign, fork
+	case g.unguardedRecovery(n, at.LSN):
 	case !g.notes[n].Upgraded && kept && min(at.LSN, fork) <= g.notedEnd(n):
 		return foreign, fork
 	}

@@ -55,15 +55,25 @@ func (g *Lineage) notedEnd(i int) wal.LSN {
 		return wal.Never
 	}
 	note, next := g.notes[i], g.notes[i+1]
-	if slices.ContainsFunc(g.runs, func(r run) bool { return r.Start.Replayed == wal.Reset && r.Booted > note.Booted }) {
+	if g.resetSince(note) {
 		return wal.Reset
 	}
 	promoted := slices.ContainsFunc(g.history.Forks, func(fork wal.Position) bool { return note.Began < fork.LSN && fork.LSN <= next.Began })
 	seen := slices.ContainsFunc(g.runs, func(r run) bool { return r.Recovery == next.Interlude })
 	if next.Interlude != 0 && !promoted && !seen {
-		return note.Began
+		return max(note.Began, note.Reach)
 	}
 	return next.Began
+}
+
+// resetSince reports whether pg_resetwal has thrown log away since a run. A note may then have outlived the rows.
+func (g *Lineage) resetSince(note origin.Note) bool {
+	return slices.ContainsFunc(g.runs, func(r run) bool { return r.Start.Replayed == wal.Reset && r.Booted > note.Booted })
+}
+
+// unguardedRecovery reports whether a position lies between a note's reach and a recovery, where a restored copy could have taken any write with no note.
+func (g *Lineage) unguardedRecovery(i int, lsn wal.LSN) bool {
+	return i+1 < len(g.notes) && g.notes[i+1].Recovered && g.notes[i].Reach < lsn && lsn < g.notes[i].GuardedFrom
 }
 
 // measureNotes works out how much of each earlier run the notes leave. Past a fork that is for the history to say.
@@ -78,8 +88,8 @@ func (g *Lineage) measureNotes() {
 		case r.History.System != g.history.System && !g.upgraded(r):
 		case n >= 0:
 			end = g.notedEnd(n)
-		case r.Start.Replayed < g.notes[0].Began:
-			continue // It is older than they are.
+		case r.Start.Replayed < max(g.notes[0].Began, g.notes[0].GuardedFrom):
+			continue // It is older than they are, or needed none.
 		case !r.seenToItsEnd(&g.runs[i+1]):
 			end = r.Start.Replayed
 		}

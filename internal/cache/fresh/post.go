@@ -139,7 +139,7 @@ func (v *View) surviving(i int) board.Run {
 	sure := r.suspected.Min(wal.SeamAt(min(end, r.shared)))
 	wrote, kept := sure.Min(r.seam(true)), sure.Min(r.seam(false))
 	return board.Run{Name: r.name, Timeline: r.History.Timeline, Since: max(r.since, r.floor),
-		Wrote: min(wrote.Replayed, wrote.Resumed), Kept: min(kept.Replayed, kept.Resumed)}
+		Wrote: min(wrote.Replayed, wrote.Resumed, g.recordedEnd(r.name)), Kept: min(kept.Replayed, kept.Resumed)}
 }
 
 // hasNamesake reports whether a run's server has had another database, or another history, on the same timeline.

@@ -151,6 +151,9 @@ func (c *client) committed(receipt pgmodel.Receipt, byKey bool) {
 	if !c.world.setup.Unnamed {
 		part.Incarnation, part.Exact = token.IncarnationOf(receipt.Booted), true
 		part.Database = token.DatabaseOf(receipt.Record.System())
+		if receipt.Recorded {
+			part.Position.LSN++
+		}
 	}
 	for _, v := range receipt.Record.Versions {
 		if byKey {
@@ -333,7 +336,7 @@ func (w *World) placesGivenUp(sent, returned []byte) (places []check.Place) {
 	after, _ := token.Parse(nil, returned)
 	for _, p := range before {
 		if !slices.ContainsFunc(after, func(kept token.Part) bool { return reflect.DeepEqual(kept, p) }) {
-			places = append(places, check.Place{Shard: w.store.Shards[p.Shard], Position: p.Position, Run: p.Incarnation, Writer: p.Exact, Untold: !p.Exact && w.untold(&p)})
+			places = append(places, check.Place{Shard: w.store.Shards[p.Shard], Position: p.Position, Run: p.Incarnation, Writer: p.Exact, Recorded: p.Recorded(), Untold: !p.Exact && w.untold(&p)})
 		}
 	}
 	return places

@@ -2,18 +2,24 @@ package origin
 
 import "github.com/freshet/freshet/internal/model/wal"
 
-// Note is a database's own record of a run of its primary. A run makes one before its first write to a cached table.
+// Note is a database's own record of a run of its primary. A run makes one before its first write to a cached table, or its first recorded token.
 // A list of them is oldest first, and ends with the present run, whether or not that has written.
 type Note struct {
 	Booted ServerTime
 	// The run took up the log at or before Began, and wrote to no cached table before it.
 	Began wal.LSN
+	// Reach is how much of the run's log the database surely has. It is at or past each recorded token that has survived, and short of each that has not.
+	Reach wal.LSN
+	// Before GuardedFrom no trigger made notes, so a run may have written with none. It is the same in all notes of a list.
+	GuardedFrom wal.LSN
 	// Made is false for the present run's, if the database does not have it yet.
 	Made bool
 	// Replaced says that the note has come by a dump or a template, and Upgraded that it is from another cluster.
 	Replaced, Upgraded bool
 	// Recovery is the present run's own, if it has had one.
 	Recovery Recovery
+	// Recovered says that the run began with one, or as a replica.
+	Recovered bool
 	// Interlude is one that came after the note before, and before this run. It may have been of a restored copy.
 	Interlude Recovery
 }
@@ -27,7 +33,7 @@ func StampOfNotes(notes []Note) NoteStamp {
 		return 0
 	}
 	last := &notes[len(notes)-1]
-	return NoteStamp(last.Booted) + NoteStamp(last.Recovery)
+	return NoteStamp(last.Booted) + NoteStamp(last.Recovery) + NoteStamp(last.GuardedFrom)
 }
 
 // Recovery names one from a crash, or is zero.

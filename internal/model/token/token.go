@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -64,8 +65,33 @@ func (p *Part) Asks() wal.LSN {
 	lsn := p.Position.LSN
 	if lsn%wal.Page == wal.Page-1 && p.Exact && lsn != wal.Never {
 		return lsn + 1
+	} else if p.Recorded() {
+		return lsn - 1
 	}
 	return lsn
+}
+
+// recordAlignment divides the position at which any record ends.
+const recordAlignment = 8
+
+// Recorded reports whether the database had durably recorded that the part's run got this far, before it gave the part: see
+// origin.Note. Such a position is one byte past a record's end. Programs that do not know this ask for one record more, which has come.
+func (p *Part) Recorded() bool { return p.Exact && p.Position.LSN%recordAlignment == 1 }
+
+// Unrecorded returns a writer's token as it would be with no such record, for when that may not have become durable.
+func Unrecorded(text string) string {
+	parts, err := Parse(nil, []byte(text))
+	if err != nil || !slices.ContainsFunc(parts, func(p Part) bool { return p.Recorded() }) {
+		return text
+	}
+	for i := range parts {
+		if p := &parts[i]; p.Recorded() {
+			if p.Position.LSN--; p.Position.LSN%wal.Page == 0 {
+				p.Position.LSN--
+			}
+		}
+	}
+	return string(Append(nil, parts))
 }
 
 // unread is set in the LSN with which freshet.token makes an open part.

@@ -5,10 +5,10 @@ DECLARE
 BEGIN
   PERFORM freshet.check_address();
   IF first OR freshet.holds_writes() AND NOT freshet.unadmitted() THEN
-    PERFORM setval('freshet.notes_made', 1, false) WHERE first; -- Runs may have written with no note.
+    PERFORM setval('freshet.guarded_from', (freshet.log_end() - '0/0')::bigint) WHERE first;
     PERFORM freshet.admit(), freshet.note_run();
   ELSIF NOT freshet.holds_writes() THEN
-    PERFORM freshet.set_name_slot(NULL);
+    PERFORM freshet.set_name_slot(NULL), freshet.note_run();
   END IF;
   IF first AND freshet.holds_writes() THEN
     RAISE INFO 'after a failover, writes to cached tables will fail until a Freshet node reaches the new primary; see docs/interlock.md'

@@ -1,10 +1,13 @@
 -- The database's own notes of the primary's runs. Each run makes one before its first write to a cached table, so
 -- whatever has such a write has the note too. A restore or a twin cannot then pass for a restart, though no node saw it.
+-- freshet.token adds how far the run has got. Only that run writes its note, so any copy says how much of the run's log it has.
 --
 -- They are in a ring of sequences, for the reasons that freshet.admitted is one. Of its 16 places, the next may be half written.
 CREATE SEQUENCE IF NOT EXISTS freshet.notes_made;
 -- The freshet.run_key() of the last note.
 CREATE SEQUENCE IF NOT EXISTS freshet.noted;
+-- Where the log ended when the interlock was last turned on. Without it, only the set-up and freshet.token make notes.
+CREATE SEQUENCE IF NOT EXISTS freshet.guarded_from;
 
 CREATE OR REPLACE FUNCTION freshet.note_field(note bigint, field text) RETURNS text LANGUAGE sql IMMUTABLE
   RETURN 'freshet.note_' || (note % 16)::text || '_' || field;
@@ -13,7 +16,7 @@ DO $$
 DECLARE
   name text;
 BEGIN
-  FOR name IN SELECT freshet.note_field(note, field) FROM generate_series(0, 15) note, unnest('{booted, began, marks}'::text[]) field LOOP
+  FOR name IN SELECT freshet.note_field(note, field) FROM generate_series(0, 15) note, unnest('{booted, began, marks, reach}'::text[]) field LOOP
     EXECUTE format('CREATE SEQUENCE IF NOT EXISTS %s MINVALUE 0', name);
   END LOOP;
 END
@@ -31,18 +34,24 @@ CREATE OR REPLACE FUNCTION freshet.is_noted() RETURNS boolean LANGUAGE sql
   RETURN NOT freshet.holds_writes()
     OR has_sequence_privilege('freshet.noted'::regclass, 'SELECT') AND pg_sequence_last_value('freshet.noted') IS NOT DISTINCT FROM freshet.run_key();
 
+-- A digest that pg_upgrade keeps, and a dump or a template does not.
+CREATE OR REPLACE FUNCTION freshet.contents_id() RETURNS bigint
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT ('freshet.badge'::regclass::oid::bigint + 40503 * oid::bigint) % 1048573 FROM pg_database WHERE datname = current_database()
+$$;
+
 -- Three digests of 20 bits, and a flag:
---  1. The contents, which pg_upgrade keeps, and a dump or a template does not.
+--  1. The contents.
 --  2. The cluster.
 --  3. The last recovery from a crash, or 0 if unknown. That resets all statistics at one instant, and a clean stop keeps them.
 --  4. Whether this run has itself recovered, or been a replica.
 CREATE OR REPLACE FUNCTION freshet.run_marks() RETURNS bigint
 LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-  SELECT (('freshet.badge'::regclass::oid::bigint + 40503 * d.oid::bigint) % 1048573 << 41) | (freshet.cluster_id() % 1048573 << 21)
+  SELECT (freshet.contents_id() << 41) | (freshet.cluster_id() % 1048573 << 21)
     | CASE WHEN reset = ALL (ARRAY[(pg_stat_get_archiver()).stats_reset, (pg_stat_get_wal()).stats_reset])
       THEN 1 + (extract(epoch FROM reset) * 1000000)::bigint % 1048573 << 1 ELSE 0 END
     | (reset >= pg_postmaster_start_time() OR pg_last_wal_replay_lsn() IS NOT NULL)::integer
-  FROM pg_stat_get_bgwriter_stat_reset_time() reset, pg_database d WHERE datname = current_database()
+  FROM pg_stat_get_bgwriter_stat_reset_time() reset
 $$;
 
 -- The notes up to a number, and then the one that this run would make, unless that is the last of them.
@@ -68,7 +77,7 @@ $$;
 
 CREATE OR REPLACE FUNCTION freshet.notes_made() RETURNS bigint LANGUAGE sql RETURN coalesce(pg_sequence_last_value('freshet.notes_made'), 0);
 
--- Writers that come here together write the same place, so none waits for another.
+-- Writers that come here together write the same place, so none waits for another. A late one must not clear a reach, so each clears the next place's.
 CREATE OR REPLACE FUNCTION freshet.note_run() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -78,21 +87,61 @@ BEGIN
   PERFORM freshet.check_address(), freshet.renew_mark();
   FOR own IN SELECT * FROM freshet.notes(made) WHERE note > made LOOP
     PERFORM setval(freshet.note_field(own.note, 'booted'), own.booted), setval(freshet.note_field(own.note, 'began'), own.began),
-      setval(freshet.note_field(own.note, 'marks'), own.marks);
+      setval(freshet.note_field(own.note, 'marks'), own.marks), setval(freshet.note_field(own.note + 1, 'reach'), 0);
     PERFORM setval('freshet.notes_made', own.note);
   END LOOP;
   PERFORM setval('freshet.noted', freshet.run_key());
 END
 $$;
 
--- A primary's notes as nodes take them: see origin.Note. Without the interlock no trigger keeps them, and there are none.
+-- Whether this transaction may call the next function. On a server that awaits its admission, keepers would take the commit for a write.
+CREATE OR REPLACE FUNCTION freshet.may_note_reach() RETURNS boolean LANGUAGE sql
+  RETURN NOT current_setting('transaction_read_only')::boolean AND (NOT freshet.holds_writes()
+    OR has_sequence_privilege('freshet.admitted'::regclass, 'SELECT') AND pg_sequence_last_value('freshet.admitted') IS NOT DISTINCT FROM freshet.admission());
+
+-- Records that the run's log reaches past all that it has flushed. The commit makes that as durable as the shard is declared to be.
+-- A caller that was slow may overwrite a higher value, so each goes on until its own covers every token so far.
+CREATE OR REPLACE FUNCTION freshet.note_reach() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  reach bigint;
+  place regclass;
+BEGIN
+  IF NOT (freshet.compiled()->'quorum')::boolean AND pg_current_xact_id_if_assigned() IS NULL THEN
+    PERFORM set_config('synchronous_commit', 'local', true);
+  END IF;
+  IF pg_sequence_last_value('freshet.noted') IS DISTINCT FROM freshet.run_key() THEN
+    PERFORM freshet.note_run();
+  END IF;
+  place := freshet.note_field(freshet.notes_made(), 'reach');
+  LOOP
+    reach := setval(place, (pg_current_wal_insert_lsn() - '0/0')::bigint);
+    EXIT WHEN reach >= pg_current_wal_flush_lsn() - '0/0';
+  END LOOP;
+END
+$$;
+
+-- The same, for a transaction that may have more statements. Those must not find it to have written. COMMIT runs the query of a cursor WITH HOLD.
+CREATE OR REPLACE FUNCTION freshet.note_reach_at_commit() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_cursor() WHERE name = 'freshet_reach') THEN
+    EXECUTE 'CLOSE freshet_reach';
+  END IF;
+  EXECUTE 'DECLARE freshet_reach NO SCROLL CURSOR WITH HOLD FOR SELECT freshet.note_reach() WHERE NOT current_setting(''transaction_read_only'')::boolean';
+END
+$$;
+
+-- A primary's notes as nodes take them: see origin.Note.
 CREATE OR REPLACE FUNCTION freshet.runs() RETURNS json
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT freshet.check_caller('runs');
   SELECT json_agg(json_build_object('Booted', booted, 'Began', began, 'Made', note <= made,
+    'Reach', CASE WHEN note <= made THEN pg_sequence_last_value(freshet.note_field(note, 'reach')) END,
+    'GuardedFrom', CASE WHEN freshet.holds_writes() THEN pg_sequence_last_value('freshet.guarded_from') ELSE 9223372036854775807 END,
     'Replaced', marks >> 41 <> own >> 41, 'Upgraded', marks >> 21 <> own >> 21,
-    'Recovery', CASE WHEN booted = freshet.booted() AND own & 1 = 1 THEN own >> 1 & 0xFFFFF END,
+    'Recovery', CASE WHEN booted = freshet.booted() AND own & 1 = 1 THEN own >> 1 & 0xFFFFF END, 'Recovered', marks & 1 = 1,
     'Interlude', CASE WHEN marks & 1 = 0 AND marks >> 21 = before >> 21 AND marks >> 1 <> before >> 1 THEN marks >> 1 & 0xFFFFF END) ORDER BY note)
   FROM (SELECT *, lag(marks) OVER (ORDER BY note) AS before FROM freshet.notes_made() made, freshet.notes(made)) notes, freshet.run_marks() own
-  WHERE freshet.holds_writes() AND (SELECT NOT pg_is_in_recovery())
+  WHERE (SELECT NOT pg_is_in_recovery())
 $$;

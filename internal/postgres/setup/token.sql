@@ -66,6 +66,14 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.renew_plans() RETURNS boolean LANGUAGE sql
   RETURN pg_relation_is_updatable('pg_ts_template', false) >= 0;
 
+-- Whether this transaction began with the binding of the present statement, and so has no BEGIN. One that began with its parsing cannot be told from one that has.
+CREATE OR REPLACE FUNCTION freshet.began_transaction() RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_cursor() WHERE creation_time = transaction_timestamp() AND statement = current_query());
+END
+$$;
+
 -- Call this after COMMIT. Reads that carry the result see the commit, for the given keys or, with none, for the whole shard.
 --
 -- Every commit pays for this. The usual call reads no table, and reaches few expressions, since each transaction prepares those anew.
@@ -79,6 +87,9 @@ DECLARE
   target     pg_lsn;
   flushed    pg_lsn;
   unfinished boolean;  -- the transaction may yet commit a write
+  -- The call began its transaction, which so commits before the client has the token. Only then can it record the position.
+  -- In any other, the record would not be durable, and its transaction id could keep a keeper from opening a stream.
+  recording  boolean := observed;
   whole      text;
   opened     text;
   token      text;
@@ -98,11 +109,13 @@ BEGIN
   ELSE
     -- Only a simple query that began the transaction is sure to end it.
     unfinished := statement_timestamp() <> transaction_timestamp() AND freshet.renew_plans();
+    recording := NOT unfinished OR freshet.began_transaction();
     IF freshet.called_plainly() THEN
       NULL; -- A driver without autocommit goes on from such a call to its next write, in the same transaction.
     ELSIF freshet.called_alone() IS NOT TRUE THEN
       PERFORM freshet.forbid_writes(), freshet.renew_plans();
       unfinished := false;
+      recording := false;
     END IF;
     IF current_setting('synchronous_commit') = ANY (freshet.too_weak(freshet.compiled())) THEN
       PERFORM freshet.refuse_weak_commit();
@@ -126,6 +139,18 @@ BEGIN
       AND NOT freshet.await_quorum((CASE WHEN observed AND freshet.knows_commits_wait() THEN target ELSE flushed END)) THEN
     RAISE 'no token: this shard is declared with acks: quorum, but too few synchronous replicas hold its log, so a failover could undo the commit'
       USING ERRCODE = 'object_not_in_prerequisite_state';
+  END IF;
+
+  IF recording AND target IS NOT NULL AND freshet.may_note_reach() THEN
+    IF observed THEN
+      PERFORM freshet.note_reach();
+    ELSE
+      PERFORM freshet.note_reach_at_commit();
+    END IF;
+    -- One byte past a record's end says so: see token.Part.Recorded. An earlier Go client may hand the token on before that commit.
+    IF NOT observed OR current_query() COLLATE "C" LIKE '%/* ends its transaction */' THEN
+      flushed := flushed + (flushed - '0/0')::bigint % 2 + 1;
+    END IF;
   END IF;
 
   whole := freshet.token_head(freshet.compiled(), false)

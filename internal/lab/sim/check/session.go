@@ -86,6 +86,8 @@ type Place struct {
 	// Run is the one that it was given under, to a writer or else by a node.
 	Run    token.Incarnation
 	Writer bool
+	// Recorded says that the store had recorded it.
+	Recorded bool
 	// Untold says that a node was killed, paused or cut off just when it was given.
 	Untold bool
 }
@@ -98,13 +100,21 @@ const rememberedRuns = 16
 func (c *Checker) cannotBeShown(p Place) bool {
 	end, noted := p.Shard.Noted(p.Run)
 	forgotten := !noted && p.Shard.Promotions+p.Shard.Restarts >= rememberedRuns
-	return p.Run != 0 && (!noted && !p.Shard.NotesAllWriters() || !p.Writer && (p.Untold || forgotten) && p.Position.LSN > end)
+	return p.Run != 0 && (!noted && !p.Shard.NotesAllWriters() || end != wal.Never && p.Shard.Unguarded(p.Position.LSN) || !p.Writer && (p.Untold || forgotten) && p.Position.LSN > end)
+}
+
+// mayBeReported reports whether a place may be called lost. For one that was recorded, nothing but the truth will do.
+func (c *Checker) mayBeReported(p Place) bool {
+	if p.Recorded {
+		return !p.Shard.Remembers(p.Run, p.Position.LSN-1)
+	}
+	return p.Shard.MayHaveLost(p.Position) || c.cannotBeShown(p)
 }
 
 // Lost judges the answer that the store has lost one of some places that the session held. The session
 // has been told, and is no longer owed what was lost. What survived, it still is.
 func (c *Checker) Lost(read Read, places []Place) {
-	if !slices.ContainsFunc(places, func(p Place) bool { return p.Shard.MayHaveLost(p.Position) || c.cannotBeShown(p) }) {
+	if !slices.ContainsFunc(places, c.mayBeReported) {
 		c.Failf(ReadYourWrites, "a read of %s was told that a write was lost, but none can have been", read.Key.Name)
 		return
 	}

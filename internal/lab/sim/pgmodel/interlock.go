@@ -126,13 +126,36 @@ const keptNotes = 15
 // notes returns those of a primary's log, and last its own.
 func (m *Member) notes() []origin.Note {
 	notes := m.tip().notes
-	if m.tip().after.interlock.seal == 0 {
-		notes = nil
-	}
 	if notes = notes[max(0, len(notes)-keptNotes):]; len(notes) > 0 && notes[len(notes)-1].Booted == m.started {
 		return notes
 	}
-	return append(slices.Clip(notes), origin.Note{Booted: m.started, Began: max(m.resumed, m.tip().history.Began())})
+	return append(slices.Clip(notes), origin.Note{Booted: m.started, Began: max(m.resumed, m.tip().history.Began()), Recovered: true})
+}
+
+// recordReach is what freshet.token does in a transaction of its own. Here the record shares its fate with a commit
+// that is the last of the log, so other tokens stand for those of open transactions.
+func (m *Member) recordReach(commit *Record) bool {
+	if commit != m.tip() || commit.End != m.receiveLSN() || slices.ContainsFunc(m.shard.Members, func(o *Member) bool { return o != m && o.primary }) {
+		return false
+	}
+	commit.notes = slices.Clone(m.notes())
+	commit.notes[len(commit.notes)-1].Reach = commit.End
+	return true
+}
+
+// shownNotes returns the notes as a probe finds them.
+func (m *Member) shownNotes() []origin.Note {
+	notes, from := m.notes(), m.tip().guardedFrom
+	if !m.Sealed() {
+		from = wal.Never
+	}
+	if from != 0 {
+		notes = slices.Clone(notes)
+		for i := range notes {
+			notes[i].GuardedFrom = from
+		}
+	}
+	return notes
 }
 
 // admit logs that the primary's timeline takes writes. Like setval, it is part of no transaction.

@@ -91,7 +91,7 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 		if m.primary {
 			s.Snapshot.Next, s.UnusedXID = m.tip().nextXID, m.tip().nextXID
 			if s.Inserted = m.tip().End; m.tip().after.interlock.seal != 0 {
-				s.Notes = m.notes()
+				s.Notes = m.shownNotes()
 			}
 			for _, c := range m.waiting {
 				if !c.unannounced() {

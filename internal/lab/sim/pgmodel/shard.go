@@ -106,6 +106,15 @@ func (s *Shard) Noted(run token.Incarnation) (end wal.LSN, noted bool) {
 	return 0, false
 }
 
+// Remembers reports whether the primary's log has what a run wrote up to a position, and that run is among the last that the store keeps notes of.
+func (s *Shard) Remembers(run token.Incarnation, end wal.LSN) bool {
+	_, noted := s.Noted(run)
+	return noted && slices.ContainsFunc(s.Primary.log, func(r *Record) bool { return r.End == end && r.run == run })
+}
+
+// Unguarded reports whether the interlock was off at a position, or has been since.
+func (s *Shard) Unguarded(lsn wal.LSN) bool { return lsn < s.Primary.shownNotes()[0].GuardedFrom }
+
 // NotesAllWriters reports whether every run that has written to the surviving log has its note there.
 func (s *Shard) NotesAllWriters() bool { return !s.unnoted && len(s.Primary.notes()) < keptNotes }
 
@@ -118,7 +127,7 @@ func newShard(store *Store, number keyspace.Shard, kind Kind) *Shard {
 	s := &Shard{Number: number, Kind: kind, store: store}
 	first := &Record{
 		// Transaction ids wrap around within a run.
-		Commit: origin.Commit{End: wal.LSN(1<<24 + store.loop.IntN(1000)&^1), XID: math.MaxUint32 - origin.XID(store.loop.IntN(200))},
+		Commit: origin.Commit{End: wal.LSN(1<<24 + store.loop.IntN(1000)&^7), XID: math.MaxUint32 - origin.XID(store.loop.IntN(200))},
 		Shard:  s, Replicated: true, Acknowledged: true,
 		history: &wal.History{System: wal.SystemID(1000 + number), Timeline: 1},
 		after:   contents{catalog: store.newCatalog(origin.TableVersion{Shape: 1}), ownership: &origin.Ownership{Shard: number, Epoch: 1}},

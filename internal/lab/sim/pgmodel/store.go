@@ -15,6 +15,7 @@ import (
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
@@ -133,6 +134,10 @@ type Record struct {
 	after    contents
 	undoneBy *undoing
 	notes    []origin.Note
+	// guardedFrom is as in origin.Note.
+	guardedFrom wal.LSN
+	// run is the one that wrote it.
+	run token.Incarnation
 }
 
 // Servable reports whether the tier may show what the record wrote. Under a quorum that takes a replica which the primary

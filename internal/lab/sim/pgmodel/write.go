@@ -7,6 +7,7 @@ import (
 
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
@@ -16,6 +17,7 @@ type Receipt struct {
 	// Position is the flush LSN a moment later, Epoch the shard's and Booted the primary's.
 	// They make a token.
 	Position wal.Position
+	Recorded bool
 	Epoch    keyspace.Epoch
 	Booted   origin.ServerTime
 }
@@ -60,12 +62,11 @@ func (m *Member) insert(r *Record) {
 	if r.after.catalog == nil {
 		r.after = last.after
 	}
-	switch {
-	case r.after.interlock.seal == 0:
-	case m.noting || last.after.interlock.seal == 0:
+	r.notes, r.guardedFrom, r.run = last.notes, last.guardedFrom, token.IncarnationOf(m.started)
+	if last.after.interlock.seal == 0 && r.after.interlock.seal != 0 {
+		r.notes, r.guardedFrom = m.notes(), last.End
+	} else if m.noting {
 		r.notes = m.notes()
-	default:
-		r.notes = last.notes
 	}
 	if m.noting = false; last.after.interlock.seal == 0 || last.after.interlock.prepared != nil && last.after.interlock.prepared.run != m.run {
 		m.shard.unnoted = true
@@ -271,7 +272,8 @@ func (m *Member) finish(c *commit) {
 		u.firstAck = cmp.Or(u.firstAck, m.loop.Now())
 	}
 	m.shard.store.observer.Acknowledged(r)
-	c.done(Receipt{r, wal.Position{Timeline: r.history.Timeline, LSN: m.receiveLSN()}, m.visible(nil).ownership.Epoch, m.started})
+	at := wal.Position{Timeline: r.history.Timeline, LSN: m.receiveLSN()}
+	c.done(Receipt{r, at, m.recordReach(r), m.visible(nil).ownership.Epoch, m.started})
 }
 
 // CancelWaits shows the commits that wait for a replica. They do not count as acknowledged.

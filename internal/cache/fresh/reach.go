@@ -1,0 +1,47 @@
+package fresh
+
+import (
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// Nothing that nodes see, and no note of where a run began, tells these two apart:
+//
+//  1. Run A takes a write at 150, writes on to 300, and crashes.
+//  2. A copy of A from 100 is restored, writes only uncached tables up to 300, and crashes.
+//
+// So before freshet.token gives a position, it commits a record that its run got so far. Only that run writes the record, and it
+// writes one log. The store has the position exactly if it has the record, whatever was restored, promoted or seen in between.
+
+// hasRecordOf reports whether the database says that it has an earlier run's log as far as a writer's part, and the rows that this wrote.
+func (v *View) hasRecordOf(part *token.Part) bool {
+	g := &v.Lineage
+	if r := g.find(part); g.Restored().At != 0 || r != nil && part.Position.LSN < r.floor {
+		return false
+	}
+	var since wal.LSN
+	for i, note := range g.notes {
+		if i > 0 && g.notes[i-1].Replaced {
+			since = note.Began
+		}
+		ours := !note.Replaced && (note.Upgraded || part.Database == 0 || part.Database == token.DatabaseOf(v.History.System))
+		if ours && token.IncarnationOf(note.Booted) == part.Incarnation && since <= part.Position.LSN && part.Asks() <= note.Reach {
+			return !g.resetSince(note)
+		}
+	}
+	return false
+}
+
+// recordedEnd returns a position past which the database has no record of a run. One that is older than the notes ended before the first began.
+func (g *Lineage) recordedEnd(name token.Incarnation) wal.LSN {
+	if len(g.notes) == 0 || name == g.Current {
+		return wal.Never
+	}
+	end := g.notes[0].Began
+	for _, note := range g.notes {
+		if token.IncarnationOf(note.Booted) == name {
+			end = max(end, note.Reach)
+		}
+	}
+	return end
+}
