@@ -37,6 +37,8 @@ type Remains struct {
 	Segment wal.LSN
 	// Notes are those of that run.
 	Notes []origin.Note `json:",omitempty"`
+	// TableRestored is as in origin.Ownership.
+	TableRestored wal.LSN `json:",omitempty"`
 	// Recorded is when it was put in etcd, by the clock of a node, or zero.
 	Recorded origin.ServerTime `json:",omitempty"`
 }
@@ -65,6 +67,6 @@ func (r *Remains) SaysAsMuch(other *Remains) bool {
 		return a.Is(&b) && sameCuts && sameQuorum && a.Heritage == b.Heritage && a.Recovery == b.Recovery && a.HasWritten() == b.HasWritten() && (a.Held == b.Held || a.Booted == r.Booted)
 	}
 	sameBuckets := r.Epoch == other.Epoch && r.Emptied == other.Emptied && r.Handed == other.Handed && slices.Equal(r.Abandoned, other.Abandoned)
-	sameNotes := origin.StampOfNotes(r.Notes) == origin.StampOfNotes(other.Notes)
+	sameNotes := origin.StampOfNotes(r.Notes) == origin.StampOfNotes(other.Notes) && r.TableRestored == other.TableRestored
 	return sameBuckets && sameNotes && r.Added == other.Added && r.Booted == other.Booted && r.History.Equal(other.History) && slices.EqualFunc(r.Runs, other.Runs, sameRun)
 }

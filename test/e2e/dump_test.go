@@ -5,16 +5,15 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgbin"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
 // dump saves the whole database, and returns a function that restores it over itself.
-func (s *shard) dump() (restore func(options ...string)) {
+func (s *shard) dump(selection ...string) (restore func(options ...string)) {
 	installation, err := pgbin.Find()
 	check(s.t, err)
-	archive, err := installation.Command("pg_dump", "--format=custom", s.Primary().DSN).Output()
+	archive, err := installation.Command("pg_dump", append(selection, "--format=custom", s.Primary().DSN)...).Output()
 	check(s.t, err)
 	return func(options ...string) {
 		// One transaction that locks every table can deadlock with any query of two, and then changes nothing.
@@ -77,5 +76,68 @@ func TestARestoreOfOneTableIsReported(t *testing.T) {
 	loser := c.tokenOf(s.Primary(), 1, 1)
 	s.exec("DROP TABLE trips; CREATE TABLE trips (LIKE dumped INCLUDING ALL); INSERT INTO trips TABLE dumped")
 	c.follows("trips:1", tripRow(1, 0))
-	knownbug.Expect(t, "U305", c.untold(c.resume(loser), "trips:1"))
+	c.isToldOnce(loser, "trips:1", tripRow(1, 0))
+}
+
+func TestADumpOfOneTableIsReported(t *testing.T) {
+	variants(t, map[string]bool{"under a node's eyes": true, "before a restart, with no node": false}, func(t *testing.T, seen bool) {
+		c := deploy(t, solo)
+		s := c.shards[0]
+		restore := s.dump("--table=trips")
+		losers := []string{c.tokenOf(s.Primary(), 1, 1), c.readersToken("trips:1", 1, 2)}
+		if !seen {
+			c.killNodes()
+		}
+		restore()
+		kept := c.tokenOf(s.Primary(), 2, 1)
+		if !seen {
+			s.restart(s.Primary())
+			c.launch()
+		}
+		c.follows("trips:2", tripRow(2, 1))
+		for _, loser := range losers {
+			c.isToldOnce(loser, "trips:1", tripRow(1, 0))
+		}
+		c.reads(c.resume(kept).Get, "trips:2", tripRow(2, 1))
+	})
+}
+
+const partitioning = `ALTER TABLE trips RENAME TO before; CREATE TABLE trips (LIKE before INCLUDING ALL) PARTITION BY RANGE (id);
+	CREATE TABLE part PARTITION OF trips DEFAULT; INSERT INTO trips TABLE before; DROP TABLE before`
+
+func TestADumpOfOnePartitionIsReported(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, solo)
+	s := c.shards[0]
+	s.exec(partitioning)
+	installation, err := pgbin.Find()
+	check(t, err)
+	script, err := installation.Command("pg_dump", "--table=part", s.Primary().DSN).Output()
+	check(t, err)
+	loser := c.tokenOf(s.Primary(), 1, 1)
+	c.follows("trips:1", tripRow(1, 1))
+	s.exec("DROP TABLE part")
+	restore := installation.Command("psql", s.Primary().DSN) // Its index is there once it is attached, so one command fails.
+	restore.Stdin = bytes.NewReader(script)
+	check(t, restore.Run())
+	c.follows("trips:1", tripRow(1, 0))
+	c.isToldOnce(loser, "trips:1", tripRow(1, 0))
+}
+
+func TestAMigrationThatReplacesATableLosesNothing(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, solo)
+	s := c.shards[0]
+	token := c.tokenOf(s.Primary(), 1, 1)
+	for i, migration := range []string{
+		"CREATE TABLE next (LIKE trips INCLUDING ALL); INSERT INTO next TABLE trips; DROP TABLE trips; ALTER TABLE next RENAME TO trips",
+		partitioning,
+		"CREATE TABLE far PARTITION OF trips FOR VALUES FROM (1000000) TO (2000000); CREATE TABLE legs (trip bigint REFERENCES trips)",
+		"BEGIN; DROP TABLE trips CASCADE; CREATE TABLE trips (id bigint PRIMARY KEY); ROLLBACK",
+	} {
+		s.exec(migration)
+		s.setRev(2, i+1)
+		c.follows("trips:2", tripRow(2, i+1))
+		c.reads(c.resume(token).Get, "trips:1", tripRow(1, 1))
+	}
 }

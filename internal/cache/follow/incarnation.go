@@ -273,6 +273,9 @@ func (s *Shard) rewind(now clock.Instant, history wal.History, shared wal.LSN) {
 		// The new timeline may reach the same epoch by other moves, so the version would not tell.
 		s.Facts = protocol.Facts{}
 	}
+	if v.Lineage.TableRestored() > shared {
+		v.Lineage.RestoreTable(0) // The next facts tell.
+	}
 	if v.History.System != 0 {
 		s.changeLayout(func(l *fresh.Layout) { l.Rewind(s.id, s.Facts, shared) })
 	}

@@ -28,9 +28,23 @@ func (g *Lineage) Restored() protocol.Restored {
 	return g.runs[len(g.runs)-1].Restored
 }
 
+// RestoreTable notes where the database says that a single table was last restored, which counts for the whole shard too.
+func (g *Lineage) RestoreTable(at wal.LSN) {
+	if at != g.tableRestored {
+		g.runs, g.tableRestored = slices.Clone(g.runs), at
+		g.measure()
+	}
+}
+
+// TableRestored returns that position, or zero.
+func (g *Lineage) TableRestored() wal.LSN { return g.tableRestored }
+
+// floor is where the surviving writes of the present log begin, as far as is known.
+func (g *Lineage) floor() wal.LSN { return max(g.Restored().At, g.tableRestored) }
+
 // measureFloors works out where each run's surviving writes begin.
 func (g *Lineage) measureFloors() {
-	var floor wal.LSN
+	floor := g.tableRestored
 	for i, r := range slices.Backward(g.runs) {
 		if g.runs[i].floor = max(floor, r.Restored.At); r.Restored.At != 0 && r.Restored.At <= r.shared {
 			floor = wal.Never

@@ -128,7 +128,7 @@ func (v *View) judgeStranger(part *token.Part, arrived clock.Instant) (fate, wal
 	kept := onHistory && (at.LSN <= fork || v.Quorum && v.failedOver(at.Timeline)) || v.Quorum && flaw.On(flaw.Undone)
 	verdict := lostIf(v.confirmed(arrived) && g.progress.Seen >= arrived)
 	switch n := g.noteOf(part.Incarnation); {
-	case at.LSN < g.Restored().At:
+	case at.LSN < g.floor():
 		return verdict, 0
 	case part.Incarnation == 0, !part.Exact && part.Badge != v.Badge:
 		// It names no run, or no store. Only its position can tell, and timelines start at 1.

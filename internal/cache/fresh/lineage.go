@@ -25,6 +25,8 @@ type Lineage struct {
 	progress Progress
 	// notes are the current run's, if its set-up keeps any.
 	notes []origin.Note
+	// tableRestored is as in origin.Ownership.
+	tableRestored wal.LSN
 	// astray names the replicas that have another log than the primary from astrayFrom on, under the same
 	// timeline number. If one is promoted, its history will not show what that discards.
 	astray     []string
@@ -371,6 +373,6 @@ func (v *View) place(part *token.Part, at wal.Position) {
 		}
 	}
 	if part.Incarnation != 0 {
-		part.Position = wal.Position{Timeline: v.History.Timeline, LSN: max(at.LSN, g.Restored().At)}
+		part.Position = wal.Position{Timeline: v.History.Timeline, LSN: max(at.LSN, g.floor())}
 	}
 }

@@ -16,7 +16,7 @@ import (
 // hasRecordOf reports whether the database says that it has an earlier run's log as far as a writer's part, and the rows that this wrote.
 func (v *View) hasRecordOf(part *token.Part) bool {
 	g := &v.Lineage
-	if r := g.find(part); g.Restored().At != 0 || r != nil && part.Position.LSN < r.floor {
+	if r := g.find(part); g.Restored().At != 0 || part.Position.LSN < g.floor() || r != nil && part.Position.LSN < r.floor {
 		return false
 	}
 	var since wal.LSN

@@ -93,7 +93,7 @@ func (g *Lineage) awaitsRecall(part *token.Part) bool {
 
 // lineageOf returns the lineage of the node that gave an account.
 func lineageOf(account *protocol.Remains) Lineage {
-	g := Lineage{history: account.History, segmentBytes: account.Segment, notes: account.Notes}
+	g := Lineage{history: account.History, segmentBytes: account.Segment, notes: account.Notes, tableRestored: account.TableRestored}
 	for _, r := range account.Runs {
 		g.runs = append(g.runs, run{Run: r, name: token.IncarnationOf(r.Booted)})
 	}

@@ -30,7 +30,8 @@ func (l *Layout) remains(id keyspace.Shard) (protocol.Remains, bool) {
 	v, ownership := l.View(id), l.Facts[id].Ownership
 	g := v.Lineage
 	g.edit()
-	r := protocol.Remains{Shard: id, Badge: v.Badge, History: v.History, Birthplace: v.Birthplace, Quorum: v.Quorum, Segment: g.segmentBytes, Notes: g.notes}
+	r := protocol.Remains{Shard: id, Badge: v.Badge, History: v.History, Birthplace: v.Birthplace, Quorum: v.Quorum, Segment: g.segmentBytes, Notes: g.notes,
+		TableRestored: g.tableRestored}
 	for _, known := range g.runs {
 		r.Runs = append(r.Runs, known.Run)
 		if g.Current != 0 {

@@ -240,6 +240,8 @@ type Ownership struct {
 	Heritage Heritage
 	// Native says that the badge was drawn in this very database system, and has not come through pg_upgrade.
 	Native bool
+	// TableRestored is where a cached table was last made anew, as from a dump, or zero. What was written before may be gone.
+	TableRestored wal.LSN `codec:"ignorable"`
 	// Confirmed is zero if the shard has no such record.
 	Confirmed Confirmation
 }

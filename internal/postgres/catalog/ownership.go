@@ -10,12 +10,14 @@ import (
 
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres"
 )
 
 // LoadOwnership reads the shard's claims from one snapshot, in the order of their buckets.
 func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership, error) {
-	rows, err := postgres.Query(ctx, conn, `SELECT s.id, s.epoch, o.bucket, o.epoch, o.owned, pg_catalog.to_regclass('freshet.confirmed') IS NOT NULL
+	rows, err := postgres.Query(ctx, conn, `SELECT s.id, s.epoch, o.bucket, o.epoch, o.owned, pg_catalog.to_regclass('freshet.confirmed') IS NOT NULL,
+			pg_catalog.to_regproc('freshet.table_restored') IS NOT NULL
 		FROM freshet.shard s LEFT JOIN freshet.ownership o ON true ORDER BY o.bucket`)
 	switch {
 	case NotSetUp(err):
@@ -43,6 +45,7 @@ func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership,
 			Owned:  values[4] == "t",
 		})
 	}
+	notesRestores := rows[0][6] == "t"
 	if err == nil && rows[0][5] == "t" { // Format 2 lacks the tables.
 		// A row that another transaction wrote was restored from a dump, or replicated. One that is older
 		// than the database's own entry came with a template, or with a database that has since taken this name.
@@ -70,6 +73,11 @@ func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership,
 			for i, claim := range ownership.Claims {
 				ownership.Claims[i].Seized = seized[claim]
 			}
+		}
+	}
+	if err == nil && notesRestores {
+		if rows, err = postgres.Query(ctx, conn, "SELECT coalesce(freshet.table_restored(), 0)"); err == nil {
+			ownership.TableRestored = wal.LSN(number(rows[0][0], 63))
 		}
 	}
 	if err != nil {

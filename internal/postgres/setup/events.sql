@@ -82,6 +82,7 @@ BEGIN
   END IF;
   IF changed <> '{}' THEN
     PERFORM freshet.await_admission() WHERE TG_TAG <> 'ALTER PUBLICATION';
+    PERFORM freshet.follow_restore(TG_TAG, changed);
     PERFORM freshet.publish(changed);
     PERFORM freshet.keep_readable(changed);
     PERFORM freshet.refuse_conflicting_identity() WHERE TG_TAG = 'ALTER TABLE';

@@ -20,6 +20,7 @@ BEGIN
     END IF;
   END IF;
   IF wanted AND whole IS NOT TRUE THEN
+    PERFORM freshet.find_restore(listed) WHERE whole IS NULL;
     PERFORM freshet.grant_reads(k) FROM freshet.keys k WHERE relation = listed;
     EXECUTE format('ALTER PUBLICATION freshet ADD TABLE ONLY %s', listed);
   END IF;
