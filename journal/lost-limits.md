@@ -5,6 +5,8 @@ no change to the nodes' rules alone fixes one without making another history wro
 
 [The notes of runs](bugs/D208.md) are such evidence, and came after this page. They tell the second pair apart, and the first unless the copy is from the middle of U and its server then crashes.
 
+[Recorded tokens](recorded-tokens.md) tell every pair apart, for the writers that have one.
+
 ## What the argument assumes
 
 1. A verdict depends only on the token, and on what nodes have been told of runs: for each run that answered a probe, its server's address, start time and timeline history, where it began, and its positions when probed.

@@ -35,4 +35,9 @@ There are new needless alarms: for a crash and a restart that no node saw with n
 [K4](K4.md) has what is left.
 
 ## Test
-`TestARestoreAndARestartThatNoNodeSawAreReported` was expected to fail, and passes. `TestARestoreBetweenTwoKnownRunsIsReported` and `TestADumpThatWasRestoredBeforeAnyNodeRanIsReported` fail without the fix. The other tests of `notes_test.go` hold that restarts give no alarm. `TestACrashAndARestartThatNoNodeSawLoseNothingWithNoWriteBetween`, `TestARestartThatNoNodeSawLosesNothingWithoutTheInterlock` and seed 31001175 in `TestSeedsOfOpenBugs` are expected to fail.
+`TestARestoreAndARestartThatNoNodeSawAreReported` was expected to fail, and passes. `TestARestoreBetweenTwoKnownRunsIsReported` and `TestADumpThatWasRestoredBeforeAnyNodeRanIsReported` fail without the fix. The other tests of `notes_test.go` hold that restarts give no alarm.
+
+## Still open
+The first and the last alarm are [U302](U302.md). The reader's is seed 31001175 in `TestSeedsOfOpenBugs`, which is expected to fail. It needs no lost node: it is enough that no replica is seen to run through the restart.
+Two histories give a token of run A at 150, and a database in which B began at 100. In one A restarted at 100, and a replica brought the node B's log. In the other A wrote 150, and a copy from 100 was restored.
+To tell them apart, a node must learn from the replica whose log it serves, before it answers. The replica's copy of the notes shows that only once B has written, and a fill can be ahead of any probe. That was not built.

@@ -1,7 +1,8 @@
 # K4: A lost write can get no LOST (partly open)
 
-The notes of [D208](D208.md) have since closed most of this. One history is still open: a copy from the middle of a run is restored, writes only uncached tables past the token, and crashes, all unseen.
-It takes a record of each write. `TestARestoreFromTheMiddleOfARunAndACrashThatNoNodeSawAreReported` is expected to fail. The rest of this page is from before the notes.
+The notes of [D208](D208.md) and [recorded tokens](../recorded-tokens.md) have since closed most of this. The last history was a copy from the middle of a run that is restored, writes only uncached tables past the token, and crashes, all unseen.
+`TestARestoreFromTheMiddleOfARunAndACrashThatNoNodeSawAreReported` was expected to fail, and passes. It is still open for tokens with no record: `TestARestoreThatLooksLikeACrashIsReportedToAReader` is expected to fail.
+The rest of this page is from before both.
 
 ## Found by
 The manual listed it as an exception.

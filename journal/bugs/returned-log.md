@@ -1,4 +1,4 @@
-# returned-log: A false `LOST` after a log that had been cut short came back (open; fixable, and not built)
+# returned-log: A false `LOST` after a log that had been cut short came back (open for tokens with no record)
 
 ## Found by
 An independent tester (a model), in random histories on real processes. We traced it with new ones.
@@ -11,7 +11,9 @@ beside the primary or in its place, and the store had then gone back to the orig
 The copy cut every earlier run short, and a return gave its log back to the last run at most. Nodes merge what they know by the shortest cut, so one that had been paused through the return also spread its cuts to the others.
 
 ## Fix
-None now. A return used to *forsake* the runs in between: what they wrote was lost, and what they cut was given back. That took three corrections of its own.
+[Recorded tokens](../recorded-tokens.md) are judged by the log that has returned. The rest of this page is about the others.
+
+A return used to *forsake* the runs in between: what they wrote was lost, and what they cut was given back. That took three corrections of its own.
 Since 9391621 [no log comes back](../runs.md), and the writes of both logs are reported. So they are after a restart where both have records, if no node saw the segment of log before it written ([TT3](TT3.md)).
 
 No signal could be exact in general. Let the first log and the second each be written while no node can reach the server, with a token from each at position 100, and let a snapshot that ends at 200 be restored.
@@ -33,4 +35,4 @@ Three signals could tell narrower cases apart:
 Needless alarms after a second restore, each once.
 
 ## Test
-`TestAWriteThatASecondRestoreBringsBackIsNotLost` is expected to fail. `TestALogThatReturnsDiscardsWhatTheCopyWrote` checks that no loss is passed over.
+`TestAWriteThatASecondRestoreBringsBackIsNotLost` was expected to fail, and passes. `TestARestartAfterLogThatNoNodeSawLosesNothing` has a token with no record, and is expected to fail. `TestALogThatReturnsDiscardsWhatTheCopyWrote` checks that no loss is passed over.

@@ -1,9 +1,14 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"testing"
+
+	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
 // setAside copies a lone primary's disk. The copy can be restored after another.
@@ -141,4 +146,28 @@ func TestARestartThatNoNodeSawLosesNothingWithoutTheInterlock(t *testing.T) {
 	s.restart(s.Primary())
 	c.start(1)
 	c.reads(c.resume(token).Get, "trips:1", tripRow(1, 1))
+}
+
+// A token from within BEGIN has no record, like any under the last release's set-up.
+func TestARestartThatNoNodeSawLosesNothingForATokenWithNoRecord(t *testing.T) {
+	variants(t, map[string]string{"after a crash": "", "without the interlock": "interlock: off"}, func(t *testing.T, settings string) {
+		c := prepare(t, layout{settings: settings})
+		s := c.shards[0]
+		s.restart(s.Primary())
+		s.setRev(1, 1)
+		tx, err := pgtest.Connect(t, s.Primary().DSN).Begin(t.Context())
+		check(t, err)
+		var token string
+		check(t, tx.QueryRow(t.Context(), "SELECT freshet.token('trips:1')").Scan(&token))
+		if settings == "" {
+			s.Primary().Kill()
+			check(t, s.Primary().Start(t.Context()))
+		}
+		s.restart(s.Primary())
+		c.start(1)
+		if _, err = c.answer(c.resume(token).Get, "trips:1"); !errors.Is(err, freshet.ErrWriteLost) {
+			check(t, err)
+		}
+		knownbug.Expect(t, "U302", err)
+	})
 }

@@ -116,10 +116,42 @@ func TestARestoreFromTheMiddleOfARunAndACrashThatNoNodeSawAreReported(t *testing
 	s := c.shards[0]
 	copied := s.copyRunning(s.Primary())
 	loser := c.tokenOf(s.Primary(), 1, 1)
+	s.restoreAndCrash(copied)
+	c.start(1)
+	c.isToldOnce(loser, "trips:1", tripRow(1, 0))
+}
+
+func TestARestoreThatLooksLikeACrashIsReportedToJustTheWritersThatItConcerns(t *testing.T) {
+	variants(t, map[string]string{"with the interlock": "", "without": "interlock: off"}, func(t *testing.T, settings string) {
+		c := prepare(t, layout{settings: settings})
+		s := c.shards[0]
+		s.restart(s.Primary()) // The set-up has noted its own run.
+		survivor := c.tokenOf(s.Primary(), 2, 1)
+		copied := s.copyRunning(s.Primary())
+		loser := c.tokenOf(s.Primary(), 1, 1)
+		s.restoreAndCrash(copied)
+		c.start(1)
+		c.isToldOnce(loser, "trips:1", tripRow(1, 0))
+		c.reads(c.resume(survivor).Get, "trips:2", tripRow(2, 1))
+	})
+}
+
+func TestARestoreThatLooksLikeACrashIsReportedToAReader(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, solo)
+	s := c.shards[0]
+	copied := s.copyRunning(s.Primary())
+	loser := c.readersToken("trips:1", 1, 1)
+	c.killNodes()
+	s.restoreAndCrash(copied)
+	c.launch()
+	knownbug.Expect(t, "K4", c.untold(c.resume(loser), "trips:1"))
+}
+
+// restoreAndCrash leaves no trace of the restore, since the log grows back with no write to a cached table.
+func (s *shard) restoreAndCrash(copied string) {
 	s.restoreFrom(copied, s.Primary())
 	s.exec(padding)
 	s.Primary().Kill()
-	check(t, s.Primary().Start(t.Context()))
-	c.start(1)
-	c.isToldOnce(loser, "trips:1", tripRow(1, 0))
+	check(s.t, s.Primary().Start(s.t.Context()))
 }

@@ -46,7 +46,7 @@ func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 
 // infer is judge by all but the database's record of how far each run got, which overrules it: see reach.go.
 func (v *View) infer(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
-	g, at := &v.Lineage, part.Position
+	g, at := &v.Lineage, part.Place()
 	r := g.find(part)
 	if r == nil && !part.Open() && g.awaitsRecall(part) {
 		return doubtful, 0
@@ -123,7 +123,7 @@ func (g *Lineage) surelyHas(r *run, lsn wal.LSN) bool {
 // judgeStranger is judge for a part that names no run, or one that the node does not know. It is kept only if the database's
 // notes have that run. Otherwise it is lost, once no later run has answered and the other nodes have had their say.
 func (v *View) judgeStranger(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
-	g, at := &v.Lineage, part.Position
+	g, at := &v.Lineage, part.Place()
 	fork, onHistory := v.History.End(at.Timeline)
 	kept := onHistory && (at.LSN <= fork || v.Quorum && v.failedOver(at.Timeline)) || v.Quorum && flaw.On(flaw.Undone)
 	verdict := lostIf(v.confirmed(arrived) && g.progress.Seen >= arrived)

@@ -126,7 +126,7 @@ func (t *session) forgetLost(l *Layout, v *View) (loss string) {
 			if part.Badge != written.Badge { // Its epoch is of another set-up too.
 				part.Badge, part.Epoch = written.Badge, l.Epoch(part.Shard)
 			}
-			written.place(part, wal.Position{Timeline: written.History.Timeline, LSN: min(end, part.Position.LSN)})
+			written.place(part, wal.Position{Timeline: written.History.Timeline, LSN: min(end, part.Place().LSN)})
 		}
 	}
 	return loss

@@ -171,8 +171,8 @@ func (t *session) settle(l *Layout, v *View, covered wal.LSN) {
 		if !v.History.Contains(at) {
 			at = wal.Position{Timeline: v.History.Timeline, LSN: covered}
 		}
-		if at.LSN > covered && (f != familiar || part.Asks() > covered) {
-			at.LSN = covered
+		if f != familiar || part.Asks() > covered {
+			at.LSN = min(at.LSN, covered)
 		}
 		if f == alien || f == familiar && at == part.Position || f != foreign && !t.concerns(l, part) {
 			continue

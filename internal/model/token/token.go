@@ -76,7 +76,20 @@ const recordAlignment = 8
 
 // Recorded reports whether the database had durably recorded that the part's run got this far, before it gave the part: see
 // origin.Note. Such a position is one byte past a record's end. Programs that do not know this ask for one record more, which has come.
-func (p *Part) Recorded() bool { return p.Exact && p.Position.LSN%recordAlignment == 1 }
+func (p *Part) Recorded() bool {
+	return p.Exact && p.Position.LSN%recordAlignment == 1 && p.Position.LSN > 1
+}
+
+// Place returns a part's position as it would be with no such record.
+func (p *Part) Place() wal.Position {
+	at := p.Position
+	if p.Recorded() {
+		if at.LSN--; at.LSN%wal.Page == 0 {
+			at.LSN--
+		}
+	}
+	return at
+}
 
 // Unrecorded returns a writer's token as it would be with no such record, for when that may not have become durable.
 func Unrecorded(text string) string {
@@ -85,11 +98,7 @@ func Unrecorded(text string) string {
 		return text
 	}
 	for i := range parts {
-		if p := &parts[i]; p.Recorded() {
-			if p.Position.LSN--; p.Position.LSN%wal.Page == 0 {
-				p.Position.LSN--
-			}
-		}
+		parts[i].Position = parts[i].Place()
 	}
 	return string(Append(nil, parts))
 }

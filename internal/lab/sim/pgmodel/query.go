@@ -90,9 +90,7 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 		}
 		if m.primary {
 			s.Snapshot.Next, s.UnusedXID = m.tip().nextXID, m.tip().nextXID
-			if s.Inserted = m.tip().End; m.tip().after.interlock.seal != 0 {
-				s.Notes = m.shownNotes()
-			}
+			s.Inserted, s.Notes = m.tip().End, m.shownNotes()
 			for _, c := range m.waiting {
 				if !c.unannounced() {
 					s.Snapshot.Running = append(s.Snapshot.Running, c.record.XID)

@@ -1,0 +1,55 @@
+package setup_test
+
+import (
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+func TestATokenSaysThatItIsRecordedOnlyIfACrashLeavesTheRecord(t *testing.T) {
+	t.Parallel()
+	const (
+		plain    = "SELECT freshet.token('trips:1')"
+		observed = "SELECT freshet.token(VARIADIC $1::pg_catalog.text[]) /* commit observed */"
+		commit   = "SET freshet.commit = 'on 0/1'"
+	)
+	primary := start(t, specOf(1), 0)
+	pgtest.Exec(t, primary, "CREATE ROLE app")
+	for name, c := range map[string]struct {
+		before, query string
+		arguments     []any
+		recorded      bool
+	}{
+		"a simple query":            {"", plain, []any{pgx.QueryExecModeSimpleProtocol}, true},
+		"a prepared statement":      {"", "SELECT freshet.token($1)", []any{"trips:1"}, true},
+		"a call for each of a set":  {"", "SELECT freshet.token(unnest('{trips:1, trips:2}'::text[]))", nil, true},
+		"the Go client":             {commit, observed + " /* ends its transaction */", []any{[]string{}}, true},
+		"the last release's client": {commit, observed, []any{[]string{}}, false},
+		"within BEGIN":              {"BEGIN", plain, nil, false},
+		"read-only":                 {"SET default_transaction_read_only = on", plain, nil, false},
+		"within another query":      {"", "SELECT t FROM freshet.token() t, generate_series(1, 1)", nil, false},
+	} {
+		conn := pgtest.Connect(t, primary.DSN)
+		run(t, conn, "SET ROLE app; "+c.before)
+		var text string
+		shardtest.Must(t, conn.QueryRow(t.Context(), c.query, c.arguments...).Scan(&text))
+		part := parse(t, text)[0]
+		if part.Recorded() != c.recorded {
+			t.Errorf("%s: got %s", name, text)
+		} else if pgtest.Value[bool](t, primary, "SELECT bool_or(backend_xid IS NOT NULL) FROM pg_stat_activity WHERE backend_type = 'client backend'") {
+			t.Errorf("%s leaves a transaction id open", name)
+		}
+		if !c.recorded {
+			continue
+		}
+		primary.Kill()
+		shardtest.Must(t, primary.Start(t.Context()))
+		if reach := pgtest.Value[wal.LSN](t, primary, "SELECT (freshet.runs()->-2->>'Reach')::bigint"); reach < part.Asks() {
+			t.Errorf("%s: the token is at %s, and the record at %s", name, part.Position.LSN, reach)
+		}
+	}
+}

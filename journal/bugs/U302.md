@@ -1,0 +1,23 @@
+# U302: `LOST` after plain restarts (open for tokens with no record)
+
+## Found by
+An independent tester (a model), on real processes. [D208](D208.md)'s fix had caused it.
+
+## How it showed
+Under `interlock: off` or def741c's set-up, a write got `LOST` once both PostgreSQL and a lone node had restarted. With the defaults, so did one before a crash and a restart that no node saw.
+
+## Cause
+A token of an unknown run is kept only on evidence. Only triggers made notes, and a note said nothing of how far its run had got.
+
+## Fix
+[Recorded tokens](../recorded-tokens.md), which need no trigger. A record also vouches for every earlier position of its run.
+
+## Still open
+A token with no record, past its run's last one. Under def741c's set-up that is every token. Take a restart, and a restore of a stopped copy that writes as much again and restarts.
+That set-up stores nothing of a run, so both leave the same token and the same database. `LOST` is the answer that is never a wrong row.
+
+To keep a token that lies just before the next run's start was weighed. It would spare only a quiet server's last write, and miss a restore that is followed by a write of the same size.
+
+## Test
+`TestACrashAndARestartThatNoNodeSawLoseNothingWithNoWriteBetween` and `TestARestartThatNoNodeSawLosesNothingWithoutTheInterlock` were expected to fail, and pass.
+`TestARestartThatNoNodeSawLosesNothingForATokenWithNoRecord` is expected to fail.
