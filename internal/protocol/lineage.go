@@ -38,6 +38,9 @@ type Run struct {
 	// Recovery is as in origin.Note, and NextXID as in Incarnation.
 	Recovery origin.Recovery `codec:"ignorable" json:",omitempty"`
 	NextXID  origin.XID      `codec:"ignorable" json:",omitempty"`
+	// Interlude is as in its own origin.Note, which followed that of the run that booted at InterludeAfter.
+	Interlude      origin.Recovery   `codec:"ignorable" json:",omitempty"`
+	InterludeAfter origin.ServerTime `codec:"ignorable" json:",omitempty"`
 	// Named is how far a node is known to have served the log in its name. Changed is where it was seen to have a commit to a cached table, or its note.
 	Named, Changed wal.LSN `codec:"ignorable" json:",omitempty"`
 }
@@ -76,6 +79,9 @@ func (r *Run) Learn(other *Run) bool {
 	r.Twin, r.Restored = max(twin, other.Twin), restored.Join(other.Restored)
 	if r.Recovery = cmp.Or(r.Recovery, other.Recovery); held < other.Held {
 		r.Recovery, r.NextXID = cmp.Or(other.Recovery, r.Recovery), other.NextXID
+	}
+	if r.Interlude == 0 && other.Interlude != 0 {
+		r.Interlude, r.InterludeAfter, further = other.Interlude, other.InterludeAfter, true
 	}
 	idler := other.Idle.Through > r.Idle.Through
 	if idler {

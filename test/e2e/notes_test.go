@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
@@ -104,13 +105,89 @@ func TestABackendsCrashAWriteAndARestartThatNoNodeSawLoseNothing(t *testing.T) {
 	t.Parallel()
 	c := prepare(t, solo)
 	s := c.shards[0]
-	writer := pgtest.Value[int](t, s.Primary(), "SELECT pid FROM pg_stat_activity WHERE backend_type = 'walwriter'")
-	check(t, syscall.Kill(writer, syscall.SIGKILL))
-	eventually(t, func() error {
-		return s.Primary().Exec(t.Context(), "SELECT 1 / num_nonnulls(pg_last_wal_replay_lsn())")
-	})
+	s.crashBackend()
 	token := c.tokenOf(s.Primary(), 1, 1)
 	s.restart(s.Primary())
 	c.start(1)
 	c.reads(c.resume(token).Get, "trips:1", tripRow(1, 1))
+}
+
+// bothTokensOf returns a write's recorded token, and the one that it would get within BEGIN.
+func (c *tier) bothTokensOf(id, rev int) []string {
+	text := c.tokenOf(c.shards[0].Primary(), id, rev)
+	return []string{text, token.Unrecorded(text)}
+}
+
+func (c *tier) areToldOfTripOne(losers []string) {
+	c.Helper()
+	c.follows("trips:1", tripRow(1, 0))
+	for _, loser := range losers {
+		c.isToldOnce(loser, "trips:1", tripRow(1, 0))
+	}
+}
+
+func TestARestoreToBeforeARunThatANodeKnewIsReported(t *testing.T) {
+	variants(t, map[string]bool{"seen to its end": false, "first seen after a checkpoint": true}, func(t *testing.T, late bool) {
+		c := prepare(t, solo)
+		s := c.shards[0]
+		restore := s.snapshot(s.Primary())
+		losers := c.bothTokensOf(1, 1)
+		if late {
+			s.exec("CHECKPOINT")
+		}
+		c.start(1)
+		c.follows("trips:1", tripRow(1, 1))
+		if !late {
+			s.restart(s.Primary())
+			s.setRev(2, 1)
+			c.follows("trips:2", tripRow(2, 1))
+		}
+		c.nodes[0].Pause()
+		restore()
+		s.exec(padding)
+		s.restart(s.Primary())
+		c.nodes[0].Resume()
+		c.areToldOfTripOne(losers)
+	})
+}
+
+func TestACrashMakesNoNodeForgetARestore(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	s := c.shards[0]
+	copied := s.copyRunning(s.Primary())
+	losers := c.bothTokensOf(1, 1)
+	s.restoreFrom(copied, s.Primary())
+	s.exec(padding)
+	s.restart(s.Primary())
+	c.start(1)
+	c.areToldOfTripOne(losers)
+	s.Primary().Kill()
+	check(t, s.Primary().Start(t.Context()))
+	s.setRev(2, 1)
+	c.follows("trips:2", tripRow(2, 1))
+	c.areToldOfTripOne(losers)
+}
+
+func TestABackendsCrashHidesNoDumpsRestore(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	s := c.shards[0]
+	restore := s.dump()
+	losers := c.bothTokensOf(1, 1)
+	restore()
+	s.setRev(2, 1)
+	s.crashBackend()
+	s.setRev(2, 2)
+	s.restart(s.Primary())
+	c.start(1)
+	c.areToldOfTripOne(losers)
+}
+
+func (s *shard) crashBackend() {
+	writer := pgtest.Value[int](s.t, s.Primary(), "SELECT pid FROM pg_stat_activity WHERE backend_type = 'walwriter'")
+	check(s.t, syscall.Kill(writer, syscall.SIGKILL))
+	eventually(s.t, func() error {
+		return s.Primary().Exec(s.t.Context(), "SELECT 1 / num_nonnulls(pg_last_wal_replay_lsn())")
+	})
 }

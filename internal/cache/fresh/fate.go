@@ -136,7 +136,7 @@ func (v *View) judgeStranger(part *token.Part, arrived clock.Instant) (fate, wal
 			return foreign, fork
 		}
 		return lostIf(v.confirmed(arrived)), fork
-	case n < 0, g.notes[n].Replaced, n > 0 && g.notes[n-1].Replaced && at.LSN < g.notes[n].Began:
+	case n < 0, at.LSN < g.notedFloor(part.Incarnation):
 	case g.notes[n].Upgraded && at.LSN <= g.notedEnd(n) && v.mayPrecedeUpgrade(part):
 		return foreign, fork
 	case g.unguardedRecovery(n, at.LSN):

@@ -23,7 +23,16 @@ func (g *Lineage) Heed(notes []origin.Note, heritage origin.Heritage) (news bool
 	}
 	own, earlier := notes[len(notes)-1], notes[:len(notes)-1]
 	g.runs = slices.Clone(g.runs)
-	g.notes, g.runs[len(g.runs)-1].Recovery = notes, own.Recovery
+	current := &g.runs[len(g.runs)-1]
+	g.notes, current.Recovery = notes, own.Recovery
+	if own.Interlude != 0 && len(earlier) > 0 {
+		current.Interlude, current.InterludeAfter = own.Interlude, earlier[len(earlier)-1].Booted
+	}
+	// A probe that first came after a checkpoint gave only a bound.
+	first := notes[slices.IndexFunc(notes, func(n origin.Note) bool { return n.Booted == own.Booted })]
+	if began := max(first.Began, g.history.Began()); began < current.Start.Replayed {
+		current.Start = wal.SeamAt(began)
+	}
 	if own.Made {
 		g.progress.Changed = max(g.progress.Changed, own.Began+1)
 	}
@@ -59,11 +68,31 @@ func (g *Lineage) notedEnd(i int) wal.LSN {
 		return wal.Reset
 	}
 	promoted := slices.ContainsFunc(g.history.Forks, func(fork wal.Position) bool { return note.Began < fork.LSN && fork.LSN <= next.Began })
-	seen := slices.ContainsFunc(g.runs, func(r run) bool { return r.Recovery == next.Interlude })
-	if next.Interlude != 0 && !promoted && !seen {
+	// A run that makes no note takes the sign of a recovery with it, so nodes remember that.
+	remembered := slices.ContainsFunc(g.runs, func(r run) bool { return r.InterludeAfter == note.Booted && g.missed(r.Interlude) })
+	if !promoted && (remembered || g.missed(next.Interlude)) {
 		return max(note.Began, note.Reach)
 	}
 	return next.Began
+}
+
+// missed reports whether there was a recovery, and no node saw its run.
+func (g *Lineage) missed(recovery origin.Recovery) bool {
+	return recovery != 0 && !slices.ContainsFunc(g.runs, func(r run) bool { return r.Recovery == recovery })
+}
+
+// notedFloor returns where a run's surviving writes begin. A dump has replaced those before.
+func (g *Lineage) notedFloor(name token.Incarnation) (floor wal.LSN) {
+	for i, note := range g.notes {
+		if token.IncarnationOf(note.Booted) != name {
+			continue
+		} else if note.Replaced {
+			floor = wal.Never
+		} else if i > 0 && g.notes[i-1].Replaced {
+			floor = note.Began
+		}
+	}
+	return floor
 }
 
 // resetSince reports whether pg_resetwal has thrown log away since a run. A note may then have outlived the rows.
@@ -90,7 +119,7 @@ func (g *Lineage) measureNotes() {
 			end = g.notedEnd(n)
 		case r.Start.Replayed < max(g.notes[0].Began, g.notes[0].GuardedFrom):
 			continue // It is older than they are, or needed none.
-		case !r.seenToItsEnd(&g.runs[i+1]):
+		case r.HasWritten() || !r.seenToItsEnd(&g.runs[i+1]):
 			end = r.Start.Replayed
 		}
 		if r.unnoted = 0; end < r.shared {

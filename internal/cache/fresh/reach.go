@@ -16,16 +16,12 @@ import (
 // hasRecordOf reports whether the database says that it has an earlier run's log as far as a writer's part, and the rows that this wrote.
 func (v *View) hasRecordOf(part *token.Part) bool {
 	g := &v.Lineage
-	if r := g.find(part); g.Restored().At != 0 || part.Position.LSN < g.floor() || r != nil && part.Position.LSN < r.floor {
+	if r := g.find(part); g.Restored().At != 0 || part.Position.LSN < max(g.floor(), g.notedFloor(part.Incarnation)) || r != nil && part.Position.LSN < r.floor {
 		return false
 	}
-	var since wal.LSN
-	for i, note := range g.notes {
-		if i > 0 && g.notes[i-1].Replaced {
-			since = note.Began
-		}
+	for _, note := range g.notes {
 		ours := !note.Replaced && (note.Upgraded || part.Database == 0 || part.Database == token.DatabaseOf(v.History.System))
-		if ours && token.IncarnationOf(note.Booted) == part.Incarnation && since <= part.Position.LSN && part.Asks() <= note.Reach {
+		if ours && token.IncarnationOf(note.Booted) == part.Incarnation && part.Asks() <= note.Reach {
 			return !g.resetSince(note)
 		}
 	}

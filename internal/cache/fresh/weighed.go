@@ -23,10 +23,10 @@ var weighed = map[reflect.Type]weighing{
 	reflect.TypeFor[Layout](): {
 		"Slots Shards Facts Routes references contacts seizures BypassTables confinement definitions",
 		"Generation Tables otherKeys overlapping Contested Owners Doubted badges aliens removed recorded RecordedSince awaited"},
-	reflect.TypeFor[Lineage]():      {"runs history Current progress Unanimous", "start notes astray astrayFrom astrayOn recalled replaced segmentBytes Conferred"},
+	reflect.TypeFor[Lineage]():      {"runs history Current progress Unanimous notes tableRestored", "start astray astrayFrom astrayOn recalled replaced segmentBytes Conferred"},
 	reflect.TypeFor[Progress]():     {"Held Seen", "Unquorate Durable Heritage Twin Idle NextXID Named Changed"},
 	reflect.TypeFor[run]():          {"Run name shared suspected since floor unnoted", "member hearsay"},
-	reflect.TypeFor[protocol.Run](): {"History Wrote Kept UpgradedTo Named Changed", "Booted Start Held Safe Heritage Twin Idle Restored Recovery NextXID"},
+	reflect.TypeFor[protocol.Run](): {"History Wrote Kept UpgradedTo Named Changed", "Booted Start Held Safe Heritage Twin Idle Restored Recovery Interlude InterludeAfter NextXID"},
 	reflect.TypeFor[wal.History]():  {"System Timeline Forks", "Targeted"},
 	reflect.TypeFor[Cutoff]():       {"Since Floor Proven", ""},
 	reflect.TypeFor[Table]():        {"Drop Entries Absences", ""},

@@ -9,9 +9,9 @@ type Note struct {
 	// The run took up the log at or before Began, and wrote to no cached table before it.
 	Began wal.LSN
 	// Reach is how much of the run's log the database surely has. It is at or past each recorded token that has survived, and short of each that has not.
-	Reach wal.LSN
+	Reach wal.LSN `codec:"ignorable"`
 	// Before GuardedFrom no trigger made notes, so a run may have written with none. It is the same in all notes of a list.
-	GuardedFrom wal.LSN
+	GuardedFrom wal.LSN `codec:"ignorable"`
 	// Made is false for the present run's, if the database does not have it yet.
 	Made bool
 	// Replaced says that the note has come by a dump or a template, and Upgraded that it is from another cluster.
@@ -19,7 +19,7 @@ type Note struct {
 	// Recovery is the present run's own, if it has had one.
 	Recovery Recovery
 	// Recovered says that the run began with one, or as a replica.
-	Recovered bool
+	Recovered bool `codec:"ignorable"`
 	// Interlude is one that came after the note before, and before this run. It may have been of a restored copy.
 	Interlude Recovery
 }
