@@ -205,7 +205,7 @@ func TestPromotingAReplicaThatIsAheadOfARestoreDiscardsWhatFollowed(t *testing.T
 	c.follows("trips:1", tripRow(1, 0))
 	c.follows("trips:2", tripRow(2, 1))
 	c.isToldOnce(loser, "trips:1", tripRow(1, 0))
-	c.isToldOnce(regained, "trips:2", tripRow(2, 1)) // What a restore has discarded stays lost, though it is back.
+	c.reads(c.resume(regained).Get, "trips:2", tripRow(2, 1))
 }
 
 // By then its last checkpoint no longer says where it took up the log.
