@@ -1,4 +1,4 @@
-# UN4: One account of a removed shard hid another with the same number (partly open)
+# UN4: One account of a removed shard hid another with the same number
 
 ## Found by
 An independent tester (a model).
@@ -18,8 +18,7 @@ A seizure in place of a take, at an epoch below the token's, also went unreporte
 An account now also says whether the shard's releases were taken while it still had that log. If not, the account of a rebuilt shard that followed it can still call the part lost.
 Until then a write that was never moved got no `LOST` after the removal, which a second tester (a model) showed as D211. If they were, the rebuilt shard no longer judges the part.
 
-## Still open
-A node without etcd keeps no account of a shard that is still listed. So while the rebuilt shard is, a write that had been moved gets a false `LOST` there.
+A node without etcd kept no account of a shard that is still listed, so there a moved write got `LOST` while the rebuilt shard was. Each node now keeps that account itself, just before it takes up another log or badge.
 
 ## A fix that was wrong
 b2cdf129 spared a part if an account said that the log had it when the shard was emptied, another shard owned its bucket, and that had never been seized.
@@ -35,4 +34,4 @@ A sound one must tie the take to the release that was seen.
 ## Test
 `TestOfTwoShardsWithOneNumberTheOneThatAPartNamesJudgesIt` and `TestASeizureInPlaceOfATakeIsReportedOnceTheEmptiedShardIsRemoved` each fail without their fix.
 `TestAWriteThatIsLostBetweenTwoReleasesOfItsBucketIsReported` has the history above. Its check after a rebuilt shard's removal was expected to fail, and passes.
-`TestRebuildingAnEmptiedShardChangesNoReportOfALoss` and `TestAWriteThatWasMovedIsNotReportedWhileItsRebuiltShardIsListed` expect a lone node's false `LOST`, and require the true ones.
+`TestRebuildingAnEmptiedShardChangesNoReportOfALoss` expected a lone node's false `LOST`, and passes. It and `TestAWriteThatWasMovedIsNotReportedWhileItsRebuiltShardIsListed` require the true ones.

@@ -1,10 +1,8 @@
 package e2e
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -107,23 +105,14 @@ func TestRebuildingAnEmptiedShardChangesNoReportOfALoss(t *testing.T) {
 		emptied.exec(c.shards[0].release("{2}"))
 		emptied.setRev(2, 1)
 		c.follows("trips:2", tripRow(2, 1))
-		var falseAlarm error
 		judge := func() {
 			c.isToldOnce(loser, "trips:1", tripRow(1, 0))
-			_, err := c.answer(c.resume(survivor).Get, "trips:3")
-			if errors.Is(err, freshet.ErrWriteLost) {
-				falseAlarm = err
-				return
-			}
 			c.reads(c.resume(survivor).Get, "trips:3", tripRow(3, 1))
 		}
 		if judge(); nodes > 1 {
 			c.replaceNodes()
 			judge()
-			check(t, falseAlarm)
-			return
 		}
-		knownbug.Expect(t, "UN4", falseAlarm)
 	})
 }
 

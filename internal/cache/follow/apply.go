@@ -36,6 +36,9 @@ func (s *Shard) adoptFacts(now clock.Instant, report *protocol.Report) bool {
 		report.FactsThrough == since && report.Facts.Since < since {
 		return false
 	}
+	if report.Facts.Ownership.Badge != s.next.Badge {
+		s.knowledge.KeepIfHanded(s.id)
+	}
 	s.dropScouted()
 	if report.Version.Fingerprint != have.Fingerprint || s.Facts.Catalog == nil {
 		s.adoptCatalog(now, report.Facts)

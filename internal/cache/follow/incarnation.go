@@ -259,6 +259,7 @@ func (s *Shard) adoptHistory(now clock.Instant, report *protocol.Report) bool {
 // the fork, so the feed carries on from there.
 func (s *Shard) rewind(now clock.Instant, history wal.History, shared wal.LSN) {
 	v := &s.next
+	s.knowledge.KeepIfHanded(s.id)
 	if v.ScoutFrom() > shared {
 		s.dropScouted()
 	}

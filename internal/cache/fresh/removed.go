@@ -84,11 +84,27 @@ func (l *Layout) noteRemoved(stay int) {
 	for id := stay; id < len(l.Shards); id++ {
 		if last, known := l.remains(keyspace.Shard(id)); known {
 			last.Removed = true
-			l.removed = slices.DeleteFunc(slices.Clone(l.removed), func(r removal) bool { return r.Name() == last.Name() })
-			l.removed = slices.Insert(l.removed, 0, removalOf(last))
+			l.keep(last)
 		}
 	}
 	l.dropOutdated()
+}
+
+// KeepIfHanded keeps the account of a listed shard that has handed over all its rows, before the node takes up another log or
+// set-up there. Its server may have been rebuilt, and there may be no etcd to remember the hand-over.
+func (k *Knowledge) KeepIfHanded(id keyspace.Shard) {
+	last, sure := k.Layout().Present(id)
+	earlier := func(r removal) bool { return !r.Removed && r.Name() == last.Name() }
+	if sure && last.Handed {
+		k.Change(func(l *Layout) { l.keep(last) })
+	} else if sure && slices.ContainsFunc(k.Layout().removed, earlier) { // It has had rows since.
+		k.Change(func(l *Layout) { l.removed = slices.DeleteFunc(slices.Clone(l.removed), earlier) })
+	}
+}
+
+func (l *Layout) keep(last protocol.Remains) {
+	l.removed = slices.DeleteFunc(slices.Clone(l.removed), func(r removal) bool { return r.Name() == last.Name() })
+	l.removed = slices.Insert(l.removed, 0, removalOf(last))
 }
 
 // dropOutdated forgets the node's own account of a shard if others saw more.
@@ -172,12 +188,12 @@ func (l *Layout) accountOf(part *token.Part) *removal {
 	return nil
 }
 
-// recordsRemoval reports whether etcd has a part's shard as removed, or as having handed over all its rows. Only its account can then judge the part.
+// recordsRemoval reports whether etcd has a part's shard as removed, or any account has it as having handed over all its rows. Only its account can then judge the part.
 // A node that was away until the next shard had its number takes that for a restore, and tells the others so.
 func (l *Layout) recordsRemoval(part *token.Part) bool {
-	return slices.ContainsFunc(l.recorded, func(r removal) bool {
-		return (r.Removed || r.Handed && part.Epoch < r.Epoch) && r.Shard == part.Shard && r.names(part)
-	})
+	removed := func(r removal) bool { return r.Removed && r.Shard == part.Shard && r.names(part) }
+	handed := func(r removal) bool { return r.Handed && part.Epoch < r.Epoch && r.Shard == part.Shard && r.names(part) }
+	return slices.ContainsFunc(l.recorded, removed) || slices.ContainsFunc(l.recorded, handed) || slices.ContainsFunc(l.removed, handed)
 }
 
 // lostWithShard reports whether the last account of a shard that has left calls a part lost, for a read of a key or of any.

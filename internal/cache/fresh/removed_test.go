@@ -1,12 +1,10 @@
 package fresh
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -230,15 +228,15 @@ func TestOfTwoShardsWithOneNumberTheOneThatAPartNamesJudgesIt(t *testing.T) {
 
 func TestAWriteThatWasMovedIsNotReportedWhileItsRebuiltShardIsListed(t *testing.T) {
 	const badge = keyspace.LeastBadge
-	full, early := accountOf(badge), accountOf(badge)
-	full.Emptied, early.Epoch = false, 1
-	var falseAlarm error
+	full, early, handed := accountOf(badge), accountOf(badge), accountOf(badge)
+	full.Emptied, early.Epoch, handed.Handed = false, 1, true
 	for name, c := range map[string]struct {
 		account protocol.Remains
 		seized  keyspace.Epoch
 		moved   bool
 	}{
-		"taken":                            {account: accountOf(badge), moved: true},
+		"taken":                            {account: handed, moved: true},
+		"not seen to be taken":             {account: accountOf(badge)},
 		"released, and then seized":        {account: accountOf(badge), seized: 3},
 		"lost before the release":          {account: accountOf(badge, forkAt(300))},
 		"not seen to be released":          {account: full},
@@ -255,12 +253,11 @@ func TestAWriteThatWasMovedIsNotReportedWhileItsRebuiltShardIsListed(t *testing.
 		})
 		_, _, loss := l.Demand(l.View(0), readAfterWrite("t:1", 0))
 		if c.moved && loss != "" {
-			falseAlarm = errors.New(loss)
+			t.Errorf("the session is told of a write that was %s", name)
 		} else if !c.moved && loss == "" {
 			t.Errorf("the session is not told of a write that was %s", name)
 		}
 	}
-	knownbug.Expect(t, "UN4", falseAlarm)
 }
 
 // readAfterWrite has a token for all of shard 1, from its first run.
