@@ -191,3 +191,17 @@ func (s *shard) crashBackend() {
 		return s.Primary().Exec(s.t.Context(), "SELECT 1 / num_nonnulls(pg_last_wal_replay_lsn())")
 	})
 }
+
+func TestADumpFromAnEarlierRunIsReportedByANewNode(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	s := c.shards[0]
+	restore := s.dump()
+	s.restart(s.Primary())
+	losers := c.bothTokensOf(1, 1)
+	restore()
+	kept := c.tokenOf(s.Primary(), 2, 1)
+	c.start(1)
+	c.areToldOfTripOne(losers)
+	c.reads(c.resume(kept).Get, "trips:2", tripRow(2, 1))
+}

@@ -37,10 +37,8 @@ func (g *Lineage) Heed(notes []origin.Note, heritage origin.Heritage) (news bool
 		g.progress.Changed = max(g.progress.Changed, own.Began+1)
 	}
 	g.measure()
-	for i, note := range earlier {
-		if note.Booted == own.Booted && note.Replaced && !notes[i+1].Replaced {
-			g.Restore(protocol.Restored{Heritage: heritage, At: notes[i+1].Began})
-		}
+	if floor := g.notedFloor(g.Current); floor != 0 {
+		g.Restore(protocol.Restored{Heritage: heritage, At: floor})
 	}
 	return true
 }
