@@ -192,7 +192,9 @@ func (l *Layout) accountOf(part *token.Part) *removal {
 // A node that was away until the next shard had its number takes that for a restore, and tells the others so.
 func (l *Layout) recordsRemoval(part *token.Part) bool {
 	removed := func(r removal) bool { return r.Removed && r.Shard == part.Shard && r.names(part) }
-	handed := func(r removal) bool { return r.Handed && part.Epoch < r.Epoch && r.Shard == part.Shard && r.names(part) }
+	handed := func(r removal) bool {
+		return r.Handed && part.Epoch < r.Epoch && r.Shard == part.Shard && r.names(part)
+	}
 	return slices.ContainsFunc(l.recorded, removed) || slices.ContainsFunc(l.recorded, handed) || slices.ContainsFunc(l.removed, handed)
 }
 
