@@ -285,6 +285,7 @@ func (w *World) judge(q *request, answer cache.Answer) {
 	if w.tracing() {
 		w.logf("%s", describeAnswer(q, answer))
 	}
+	q.Token = q.token
 	switch answer.Status {
 	case cache.Found, cache.Absent, cache.Invalid:
 		w.judgeValue(q, answer)

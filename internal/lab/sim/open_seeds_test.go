@@ -18,6 +18,7 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 	}{
 		{"false-lost", Promotions, 17754092, falseLoss},
 		{"D208", restarts, 31001175, falseLoss},
+		{"D208", Scenario{"full copies", fullCopies, Random.Play}, 19000298, falseLoss},
 	} {
 		t.Run(fmt.Sprint(bug.id, " ", bug.seed), func(t *testing.T) {
 			var broken error

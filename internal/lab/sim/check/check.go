@@ -52,7 +52,7 @@ type Checker struct {
 	Violation *Violation
 	// NodesForget says that nodes may start after a restore. They may shed a part before they hear of it.
 	NodesForget bool
-	// ExcuseTwins allows for known issue TH8: a writer's token that names no run is the same on the primary and on its twin.
+	// ExcuseTwins says that writers' tokens name no run, as past timeline 99,999. One is then the same on the primary and on its twin.
 	ExcuseTwins bool
 
 	loop        *virtual.Loop
@@ -119,6 +119,7 @@ type Read struct {
 	Strict bool
 	// Session is nil for a read without a token.
 	Session *Session
+	Token   []byte
 }
 
 // Found judges an answer with a row. version is nil if the row is none that was ever written.

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
@@ -69,14 +70,24 @@ func (c *Checker) missed(read Read, v *pgmodel.Version) *pgmodel.Version {
 // mustTell reports whether a session that saw a lost version has to learn of the loss.
 func (c *Checker) mustTell(read Read, lost knowledge) bool {
 	switch r := lost.version.Record; {
-	case r.SeemedSafe && read.Began >= r.Flushed()+bound && (c.NodesForget || r.Outlived(bound)):
-		return false // its token may have shed the version
+	case r.SeemedSafe && read.Began >= r.Flushed()+bound && (c.NodesForget || r.Outlived(bound)) && !carries(read.Token, lost.version):
+		return false // its token has shed the version, and was allowed to
 	case c.ExcuseTwins && lost.wrote && r.ByTwin():
 		return false
 	case !r.Undone():
 		return !r.Shard.Kind.Synchronous() || r.Copied && !r.Replicated // otherwise the write was never acknowledged, though a quorum had it
 	}
 	return true
+}
+
+// carries reports whether a token still has a part that stands for a version.
+func carries(text []byte, v *pgmodel.Version) bool {
+	parts, _ := token.Parse(nil, text)
+	key, _ := token.EncodeKey(nil, []byte(v.Key.Name))
+	return slices.ContainsFunc(parts, func(p token.Part) bool {
+		sameLog := p.Shard == v.Record.Shard.Number && p.Incarnation == v.Record.Run && p.Position.Timeline == v.Record.Position().Timeline
+		return sameLog && p.Position.LSN >= v.Record.End && (len(p.Key) == 0 || bytes.Equal(p.Key, key))
+	})
 }
 
 // Place is a position in one shard's log.

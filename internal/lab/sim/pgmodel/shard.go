@@ -109,7 +109,7 @@ func (s *Shard) Noted(run token.Incarnation) (end wal.LSN, noted bool) {
 // Remembers reports whether the primary's log has what a run wrote up to a position, and that run is among the last that the store keeps notes of.
 func (s *Shard) Remembers(run token.Incarnation, end wal.LSN) bool {
 	_, noted := s.Noted(run)
-	return noted && slices.ContainsFunc(s.Primary.log, func(r *Record) bool { return r.End == end && r.run == run })
+	return noted && slices.ContainsFunc(s.Primary.log, func(r *Record) bool { return r.End == end && r.Run == run })
 }
 
 // Unguarded reports whether the interlock was off at a position, or has been since.

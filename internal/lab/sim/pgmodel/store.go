@@ -136,8 +136,8 @@ type Record struct {
 	notes    []origin.Note
 	// guardedFrom is as in origin.Note.
 	guardedFrom wal.LSN
-	// run is the one that wrote it.
-	run token.Incarnation
+	// Run is the one that wrote it.
+	Run token.Incarnation
 }
 
 // Servable reports whether the tier may show what the record wrote. Under a quorum that takes a replica which the primary

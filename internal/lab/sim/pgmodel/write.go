@@ -62,7 +62,7 @@ func (m *Member) insert(r *Record) {
 	if r.after.catalog == nil {
 		r.after = last.after
 	}
-	r.notes, r.guardedFrom, r.run = last.notes, last.guardedFrom, token.IncarnationOf(m.started)
+	r.notes, r.guardedFrom, r.Run = last.notes, last.guardedFrom, token.IncarnationOf(m.started)
 	if last.after.interlock.seal == 0 && r.after.interlock.seal != 0 {
 		r.notes, r.guardedFrom = m.notes(), last.End
 	} else if m.noting {
