@@ -34,12 +34,14 @@ func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 		return familiar, end
 	}
 	f, end := v.infer(part, arrived)
-	if !part.Exact || part.Incarnation == v.Lineage.Current || v.disowns(part) {
-		return f, end
-	} else if f >= doubtful && v.hasRecordOf(part) {
+	switch g := &v.Lineage; {
+	case !part.Exact || part.Incarnation == g.Current || v.disowns(part):
+	case f >= doubtful && v.hasRecordOf(part):
 		return foreign, end
-	} else if f < doubtful && part.Recorded() && part.Asks() > v.Lineage.recordedEnd(part.Incarnation) {
-		return lostIf(v.confirmed(arrived) && v.Lineage.progress.Seen >= arrived), 0
+	case f < doubtful && part.Recorded() && part.Asks() > g.recordedEnd(part.Incarnation):
+		return lostIf(v.confirmed(arrived) && g.progress.Seen >= arrived), 0
+	case f == lost && part.Recorded() && g.Current == 0:
+		return doubtful, end // The next primary will tell.
 	}
 	return f, end
 }
