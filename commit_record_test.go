@@ -1,0 +1,67 @@
+package freshet_test
+
+import (
+	"database/sql"
+	"testing"
+
+	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/model/token"
+)
+
+// A token that claimed a record which no replica has would be reported lost at the next failover.
+func TestATokenClaimsARecordOnlyIfThatIsAsDurableAsItsWrite(t *testing.T) {
+	t.Parallel()
+	for _, driver := range []string{"pgx", "database/sql"} {
+		t.Run(driver, func(t *testing.T) {
+			t.Parallel()
+			shard, _ := startShard(t, 1, config.AcksQuorum)
+			primary := shard.Primary()
+			db, err := sql.Open("pgx", primary.DSN)
+			check(t, err)
+			defer db.Close()
+			commit := func() (recorded func() bool) {
+				w, outcome := begin(t, primary), make(chan error, 1)
+				if driver == "pgx" {
+					go func() { outcome <- w.session.Commit(t.Context(), w.Tx) }()
+				} else {
+					tx, err := db.BeginTx(t.Context(), nil)
+					check(t, err)
+					_, err = tx.ExecContext(t.Context(), "INSERT INTO trips VALUES ($1)", lastTrip.Add(1))
+					check(t, err)
+					go func() { outcome <- w.session.CommitSQL(t.Context(), tx) }()
+				}
+				return func() bool {
+					check(t, <-outcome)
+					return isRecorded(t, w.session)
+				}
+			}
+			waitsFor := func(event string) {
+				await(t, "a wait for "+event, func() bool {
+					return pgtest.Value[bool](t, primary, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = $1)", event)
+				})
+			}
+			if recorded := commit(); !recorded() {
+				t.Error("a healthy shard's token has no record")
+			}
+
+			obstacle := begin(t, primary, "ALTER SEQUENCE freshet.note_1_reach CACHE 1")
+			recorded := commit()
+			waitsFor("relation")
+			shard.Replicas()[0].Kill()
+			check(t, obstacle.Rollback(t.Context()))
+			waitsFor("SyncRep")
+			pgtest.Exec(t, primary, "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+			if recorded() {
+				t.Error("the token claims a record whose wait for a replica was cancelled")
+			}
+		})
+	}
+}
+
+func isRecorded(t *testing.T, session *freshet.Session) bool {
+	parts, err := token.Parse(nil, []byte(session.Token()))
+	check(t, err)
+	return parts[0].Recorded()
+}
