@@ -179,7 +179,7 @@ func (t *session) settle(l *Layout, v *View, covered wal.LSN) {
 		}
 		t.changed = true
 		if f == familiar && at.Timeline == part.Position.Timeline {
-			part.Position = at
+			part.Lower(at.LSN)
 		} else if v.place(part, at); at.LSN <= v.Settled {
 			// A node that knows no incarnation could not tell that from the part later.
 			t.parts = slices.Delete(t.parts, i, i+1)

@@ -91,6 +91,16 @@ func (p *Part) Place() wal.Position {
 	return at
 }
 
+// Lower moves a part back on its log. A record covers all of that, and a part that had none gains none.
+func (p *Part) Lower(to wal.LSN) {
+	recorded := p.Recorded()
+	if p.Position.LSN = to; !recorded {
+		p.Position = p.Place()
+	} else if to%recordAlignment == 0 {
+		p.Position.LSN++
+	}
+}
+
 // Unrecorded returns a writer's token as it would be with no such record, for when that may not have become durable.
 func Unrecorded(text string) string {
 	parts, err := Parse(nil, []byte(text))

@@ -152,3 +152,14 @@ func FuzzNothingWeakensAToken(f *testing.F) {
 		}
 	})
 }
+
+func TestLoweringAPartNeitherMakesNorLosesItsRecord(t *testing.T) {
+	for _, from := range []wal.LSN{800, 801} {
+		for _, to := range []wal.LSN{400, 401} {
+			part := token.Part{Incarnation: token.IncarnationOf(1), Exact: true, Position: wal.Position{Timeline: 1, LSN: from}}
+			if part.Lower(to); part.Asks() != 400 || part.Recorded() != (from == 801) {
+				t.Errorf("from %d to %d: got %+v", from, to, part)
+			}
+		}
+	}
+}
