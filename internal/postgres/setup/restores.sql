@@ -4,7 +4,7 @@
 -- That position, or NULL. One that has itself come by a dump is of another log.
 CREATE OR REPLACE FUNCTION freshet.table_restored() RETURNS bigint
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-  SELECT substring(obj_description('freshet.noted'::regclass, 'pg_class') FROM '^In database ' || freshet.contents_id() || ' a table was restored at ([0-9]{1,18})$')::bigint
+  SELECT substring(obj_description('freshet.noted'::regclass, 'pg_class') FROM '^In database ' || freshet.contents_id()::text || ' a table was restored at ([0-9]{1,18})$')::bigint
 $$;
 
 CREATE OR REPLACE FUNCTION freshet.note_restore() RETURNS void
