@@ -130,7 +130,7 @@ func TestARestoreToBeforeARunThatANodeKnewIsReported(t *testing.T) {
 	variants(t, map[string]bool{"seen to its end": false, "first seen after a checkpoint": true}, func(t *testing.T, late bool) {
 		c := prepare(t, solo)
 		s := c.shards[0]
-		restore := s.snapshot(s.Primary())
+		restore := s.setAside()
 		losers := c.bothTokensOf(1, 1)
 		if late {
 			s.exec("CHECKPOINT")
