@@ -22,3 +22,5 @@ More queries on primaries, some run twice, and up to five notes of about 50 byte
 
 ## Test
 `TestSessionsKeepTheirPromisesThroughARandomRamp`, `TestNoClockSendsASessionToAReplicaEarly` and `TestASessionStaysOnThePrimaryOnlyWhileThatShowsMoreThanTheReplica`.
+
+With the notes ignored, and shares remembered across restarts so as to leave out C206, the first of those passed: no process had time to forget a share. It now rests at `Ready` for 30 s, and 34 sessions then went backwards.

@@ -17,3 +17,4 @@ Two small allocations for a read whose session is another client's.
 
 ## Test
 `TestARolloutReadsItsOwnStoreWhicheverClientMadeTheSession` and `TestNestedMiddlewaresOfTwoStoresHaveOneSession`.
+With the fix taken out, `TestSessionsKeepTheirPromisesThroughARandomRamp` also failed, for 104 sessions.

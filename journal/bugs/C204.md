@@ -18,3 +18,4 @@ A round trip to the primary after such a query, which concurrent reads share.
 
 ## Test
 `TestSessionsKeepTheirPromisesThroughARandomRamp` and `TestAWriteOfAnEarlierRunIsNotPassedOverWhileNoNodeCanJudgeIt`.
+With the checks after a query taken out, it failed for 10 sessions.

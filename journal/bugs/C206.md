@@ -17,3 +17,4 @@ As for C201. A process's session reads from Freshet are also strict for its firs
 
 ## Test
 `TestSessionsKeepTheirPromisesThroughARandomRamp`. At first it missed this bug. Shorter visits did not help. It finds it since the late replica is no member, whose lag the nodes know nothing of.
+With the notes ignored, it failed for 64 sessions that only read.

@@ -231,6 +231,10 @@ func TestSessionsKeepTheirPromisesThroughARandomRamp(t *testing.T) {
 				s.failOver(s.shards[0].Members[1])
 			}
 		}
+		if step == 2*top-2 {
+			// Busy sessions stay on Freshet at Ready, until no process remembers a share that had moved them.
+			time.Sleep(10*time.Second + 4*rampLag)
+		}
 	}
 	stop()
 	running.Wait()
