@@ -116,7 +116,7 @@ func (b builder) build(t reflect.Type) *decoder {
 	case pointer.Implements(reflect.TypeFor[json.Unmarshaler]()):
 		if d.value, d.wantsNull = leaf(decodeItself), true; kind == reflect.Struct {
 			columns := newLayout(t, columnNames, b.build)
-			if embedded, lent := lender(t, "UnmarshalJSON"); lent {
+			if embedded := lender(t, "UnmarshalJSON", 0); embedded != nil {
 				d.fillBeside(embedded, columns)
 			}
 			d.preferDBTags(columns, newLayout(t, jsonNames, b.build))
@@ -179,7 +179,8 @@ func (b builder) scanner(t reflect.Type) valueFunc {
 	if t.PkgPath() == pgtypePath {
 		return leaf(scanText)
 	}
-	if embedded, lent := lender(t, "Scan"); lent && embedded.IsExported() && embedded.Type.Kind() == reflect.Struct {
+	if path := lender(t, "Scan", 0); path != nil && t.Field(path[0]).IsExported() && t.Field(path[0]).Type.Kind() == reflect.Struct {
+		embedded := t.Field(path[0])
 		inner := b.build(embedded.Type)
 		return func(text []byte, of column.Type, v reflect.Value) error {
 			return inner.decode(text, of, v.FieldByIndex(embedded.Index))

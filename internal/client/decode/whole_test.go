@@ -127,3 +127,27 @@ func TestNoSpellingOrTypeLetsAValueChange(t *testing.T) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }
+
+// Lent has its method from Lender, through a pointer.
+type (
+	Lender struct{ Raw string }
+	Lent   struct {
+		*Lender
+		Cancelled bool
+	}
+)
+
+func (l *Lender) UnmarshalJSON(text []byte) error {
+	l.Raw = string(text)
+	return nil
+}
+
+func TestAMethodFromTwoLevelsDownLeavesNoFieldBetweenEmpty(t *testing.T) {
+	var got struct {
+		*Lent
+		Fare int
+	}
+	if err := decode.Typed([]byte(`{"cancelled":true,"fare":9}`), column.Type{}, &got); err != nil || !got.Cancelled || got.Fare != 9 || got.Raw == "" {
+		t.Errorf("got %+v, %v", got.Lent, err)
+	}
+}
