@@ -3,8 +3,10 @@ package freshet_test
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/cookiejar"
+	"net/http/httptest"
 	"net/http/httputil"
 	"strings"
 	"testing"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/model/token"
 )
 
 func TestALossIsReportedOnceOverHTTP(t *testing.T) {
@@ -62,6 +65,31 @@ func TestALossIsReportedOnceOverHTTP(t *testing.T) {
 		}
 		if fmt.Sprint(told) != "[true false false]" {
 			t.Errorf("%s, three reads were told of the loss: %v", name, told)
+		}
+	}
+}
+
+func TestACachedPageDoesNotPassOnThatALossWasReported(t *testing.T) {
+	const lost = "f1.1.100001.3787152994.9da7000000000001"
+	var told token.Session
+	check(t, told.Add(lost))
+	told.Forget(told.Begin(), nil)
+	for control, keepsReport := range map[string]bool{"": true, "public, max-age=60": false} {
+		request, kept := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
+		request.Header.Set(freshet.TokenHeader, told.Carry().Text)
+		kept.Header().Set("Cache-Control", control)
+		new(freshet.Client).Middleware(adding(t, "")).ServeHTTP(kept, request)
+		if got := kept.Header().Get(freshet.TokenHeader); (got != "") != keepsReport {
+			t.Errorf("with Cache-Control %q, the response has %q", control, got)
+		}
+		cached := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { maps.Copy(w.Header(), kept.Header()); echo(w, r) })
+		other := resume(t, new(freshet.Client), lost)
+		fetchWith(t, &http.Client{Transport: &freshet.Transport{Session: other}}, serve(t, cached))("/")()
+		if got := token.InsidesFrom(freshet.WithSession(t.Context(), other)).Session.Carry().Text; got != lost {
+			t.Errorf("another user's Transport has %q", got)
+		}
+		if got := browse(t, cached, `await call("/"); console.log(await call("/"))`); got != "GET ||" {
+			t.Errorf("another user's script sent %q", got)
 		}
 	}
 }

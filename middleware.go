@@ -142,7 +142,15 @@ func (s *Session) merge(request carried, response http.Header) error {
 		s.tokens().Return(request.sent, next)
 		return nil
 	}
-	return s.Add(next)
+	return s.addStrangers(response)
+}
+
+// addStrangers takes the token of a response that may be a cache's. Its notes would be of another user's reads.
+func (s *Session) addStrangers(response http.Header) error {
+	if response.Get(replacesHeader) == "" {
+		return s.Add(headerToken(response)) // A handler has set it.
+	}
+	return s.Add(token.Without(headerToken(response), (*token.Part).IsNote))
 }
 
 // tokenWriter sets the token header at the last moment.
@@ -180,6 +188,10 @@ func (w *tokenWriter) stamp() {
 	}
 	if text != "" && mayBeShared(w.request.Method, header) {
 		text = token.WithoutKeys(text)
+	}
+	// Not every caller leaves a stranger's notes alone, so a response that asks to be kept has no report of a loss.
+	if text != "" && mayBeShared("", header) {
+		text = token.Without(text, (*token.Part).IsReport)
 	}
 	// A cache takes each header of a 304 by itself, so neither may go without the other.
 	header.Set(TokenHeader, text)

@@ -52,7 +52,7 @@ func (t *Transport) carry(request *http.Request, hop *hop) (*http.Response, erro
 		maps.DeleteFunc(request.Header, func(name string, _ []string) bool { return strings.EqualFold(name, TokenHeader) })
 		response, err := base.RoundTrip(request)
 		if err == nil {
-			_ = session.Add(headerToken(response.Header)) // the write may have been made there
+			_ = session.addStrangers(response.Header) // the write may have been made there
 		}
 		return response, err
 	}

@@ -3,8 +3,9 @@
 export function newSession() {
   const held = new Set();
 
-  function take(headers) {
-    const parts = headers.get("Freshet-Token")?.match(/[^, ]+/g);
+  // The notes in a token that is not our own are of another user's reads.
+  function take(headers, own) {
+    const parts = headers.get("Freshet-Token")?.match(/[^, ]+/g)?.filter((part) => own || !part.startsWith("f1.65534."));
     if (parts) held.add({ parts });
   }
 
@@ -19,16 +20,15 @@ export function newSession() {
     const redirect = follows(options) && seesRedirects ? "manual" : options.redirect;
     const response = await fetch(url, { ...options, headers, redirect });
     // A response from a cache, or from a proxy's error page, did not start from our token.
-    if (response.headers.get("Freshet-Token-Replaces") === digest(token)) {
-      sent.forEach((entry) => held.delete(entry));
-    }
-    take(response.headers);
+    const own = response.headers.get("Freshet-Token-Replaces") === digest(token);
+    if (own) sent.forEach((entry) => held.delete(entry));
+    take(response.headers, own);
     return response;
   }
 
   return async (url, options = {}) => {
     if (url instanceof Request) [url, options] = await unpack(url, options);
-    take(new Headers(options.headers));
+    take(new Headers(options.headers), true);
     for (let redirects = 0; redirects <= 20; redirects++) {
       const response = await send(url, options);
       const redirected = follows(options) && [301, 302, 303, 307, 308].includes(response.status);

@@ -1,5 +1,7 @@
 package token
 
+import "slices"
+
 // WithoutKeys returns a token that asks for at least as much and names no key. It returns the empty
 // token for one that it cannot read.
 func WithoutKeys(text string) string {
@@ -8,4 +10,10 @@ func WithoutKeys(text string) string {
 		parts[i].Key = nil
 	}
 	return string(Append(nil, Compact(parts)))
+}
+
+// Without returns a token less some parts, or the empty token for one that it cannot read.
+func Without(text string, unwanted func(*Part) bool) string {
+	parts, _ := Parse(nil, []byte(text))
+	return string(Append(nil, slices.DeleteFunc(parts, func(p Part) bool { return unwanted(&p) })))
 }
