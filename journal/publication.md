@@ -27,7 +27,7 @@ A superuser can turn event triggers off for a session, and the filter then hides
 | A row trigger that looks for a filter | Saw its own transaction's. Missed another session's under repeatable read, while the stream lost all 20 updates. | Did not fire |
 | A second publication of the same tables | Sent all 20, since filters are joined by OR | Sent nothing |
 
-The second publication was not built. Whoever turns off the trigger can alter both, and each set-up, removal and probe would have two to look after. `freshet drop` ends the effect of both cases. [brief-filter](bugs/brief-filter.md) has later attempts at the first.
+That second publication was not built. Whoever turns off the trigger can alter both, and each set-up, removal and probe would have two to look after. `freshet drop` ends the effect of both cases. [brief-filter](bugs/brief-filter.md) has later attempts at the first.
 
 A role that may not create event triggers gets the same logic as a function, `freshet.publish()`, to call at the end of a migration.
 

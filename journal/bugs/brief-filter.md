@@ -1,4 +1,4 @@
-# brief-filter: writes behind a partition's short-lived row filter are missed
+# brief-filter: writes behind a partition's short-lived row filter were missed
 
 ## Found by
 A tester (a model), with contrived steps.
@@ -27,7 +27,7 @@ So to probes and streams, this history equals one in which the partition was onl
 | The same, but keep the streamed rows while the stream has described no unknown partition | Not built. A change no longer names its partition, and nothing tells the stream when one that was briefly attached has gone. |
 | List every partition, so that a filter must replace a row | Not built. Without the event trigger, each new partition would stop the table's reads until `freshet.publish()`. |
 
-## What stands
+## At first
 A set-up that ends with no enabled event trigger takes the first option, and only it pays the price.
 
 The bug remained if the set-up's guard was undone afterwards: a superuser turns the trigger off, or the publication's owner turns that option off. `SET event_triggers = off` shows in no catalog,
@@ -48,7 +48,7 @@ To drop the entries without refusing would leave the hole open for as long as th
 One more way was left: a transaction adds the filter while the trigger is disabled, and writes only after it has been enabled. To wait for every open migration had seemed too dear.
 But only one that holds a publication's lock matters, so probes now count that as an old writer of the tables that it has locked.
 
-`event_triggers = off` still hides writes. These ways were thought through, and none was built:
+`event_triggers = off` still hid writes. These ways were thought through:
 
 | Option | Obstacle |
 | --- | --- |
@@ -56,8 +56,20 @@ But only one that holds a publication's lock matters, so probes now count that a
 | A second publication that lists each partition, whose rows nodes watch. Filters are joined by OR, and a filter there replaces a row. | It looks sound. Streams must restart when it appears, and each new partition would take a publication's lock, and be refused if it was made with the triggers off. |
 | A look at the publication in the row trigger | It misses a writer that already has its locks. |
 
-The schema drill used to disable the trigger in half of its rounds. That would now empty the partitioned tables just before each change, and so hide a wrong entry. It makes the trigger's function return at once instead.
+## The second publication
+That one was then built, as `freshet_partitions`. Nodes refuse a table with a partition that it lacks, and drop the entries if a listing is replaced.
+
+| Snag | Answer |
+| --- | --- |
+| Its lock would make migrations of different tables wait for each other | Partitions are listed at the commit. Only one whose updates would fail is taken out at once. |
+| A writer can outlast a gap in the listing | A listing that is later than its partition's attachment has nodes wait for old writers. That goes by transaction ids, so it misses a gap that a transaction older than the partition ends. |
+| Before PostgreSQL 18, a stream may not name a publication that does not exist yet | A stream names it only if it is there, and ends once a table needs it. So the upgrade refills a shard with a partitioned table. |
+| `SET UNLOGGED` fails on a listed partition | The event trigger takes it out first. |
+
+To publish everything as the parent's would have been one line, but would end in-place updates for all partitioned tables.
+
+The schema drill used to disable the trigger in half of its rounds. That would now empty the partitioned tables just before each change, and so hide a wrong entry. It has the trigger's function only list partitions instead.
 
 ## Test
 `TestABriefRowFilterHidesNoWriteFromASetUpWithoutTheEventTrigger` and `TestABriefRowFilterHidesNoWriteOnceTheEventTriggerIsTurnedOff` fail without their fixes, as does `TestARowFilterHidesNoWriteOfATransactionThatOutlastsTheDisabling`.
-`TestABriefRowFilterHidesNoWriteOfASessionThatSkipsEventTriggers` breaks the assumption.
+So do `TestABriefRowFilterHidesNoWriteOfASessionThatSkipsEventTriggers`, `TestABriefChangeToBothPublicationsHidesNoWrite` and `TestAStreamTakesUpAPublicationThatIsNewerThanItself`.

@@ -5,20 +5,25 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
 const (
 	disableTrigger = "ALTER EVENT TRIGGER freshet DISABLE"
 	enableTrigger  = "ALTER EVENT TRIGGER freshet ENABLE ALWAYS"
-	// muteTrigger makes it do nothing, in a way that nodes do not see. They would otherwise empty the partitioned tables, and hide a wrong entry.
-	muteTrigger = `DO $m$ BEGIN EXECUTE replace(pg_get_functiondef('freshet.follow_ddl'::regproc), E'\nBEGIN\n', E'\nBEGIN RETURN;\n');
-		ASSERT pg_get_functiondef('freshet.follow_ddl'::regproc) LIKE '%BEGIN RETURN;%', 'the trigger was not muted'; END $m$`
-	unmuteTrigger = `DO $m$ BEGIN EXECUTE replace(pg_get_functiondef('freshet.follow_ddl'::regproc), 'BEGIN RETURN;', 'BEGIN'); END $m$`
+	unmuteTrigger  = `DO $m$ BEGIN EXECUTE regexp_replace(pg_get_functiondef('freshet.follow_ddl'::regproc), E'BEGIN /[*]muted[^\n]*', 'BEGIN'); END $m$`
 	// skipTriggers shows in no catalog.
 	skipTriggers = "SET LOCAL event_triggers = off"
 )
+
+// muteTrigger has it do nothing but list partitions. Nodes would refuse a table with an unlisted one, and so hide a wrong entry.
+var muteTrigger = replaceTrigger("PERFORM freshet.list_partitions(NULL, false) WHERE freshet.is_followed();")
+
+// replaceTrigger has it run only some statements, in a way that nodes do not see. They would otherwise empty the partitioned tables.
+func replaceTrigger(statements string) string {
+	return `DO $m$ BEGIN EXECUTE replace(pg_get_functiondef('freshet.follow_ddl'::regproc), E'\nBEGIN\n', E'\nBEGIN /*muted*/ ` + statements + ` RETURN;\n');
+		ASSERT pg_get_functiondef('freshet.follow_ddl'::regproc) LIKE '%/*muted*/%', 'the trigger was not muted'; END $m$`
+}
 
 func preparePartitionedTrips(t *testing.T) *tier {
 	t.Helper()
@@ -97,7 +102,56 @@ func TestARowFilterHidesNoWriteOfATransactionThatOutlastsTheDisabling(t *testing
 
 func TestABriefRowFilterHidesNoWriteOfASessionThatSkipsEventTriggers(t *testing.T) {
 	t.Parallel()
-	knownbug.Assumed(t, "brief-filter", knownbug.ByChance(readAfterBriefFilter(t, skipTriggers, false)))
+	check(t, readAfterBriefFilter(t, skipTriggers, false))
+}
+
+const (
+	unlistRest = "ALTER PUBLICATION freshet_partitions DROP TABLE rest"
+	listRest   = "ALTER PUBLICATION freshet_partitions ADD TABLE rest"
+)
+
+func TestABriefChangeToBothPublicationsHidesNoWrite(t *testing.T) {
+	t.Parallel()
+	c := preparePartitionedTrips(t)
+	s := c.shards[0]
+	s.exec(replaceTrigger(""))
+	c.start(1)
+	writer := pgtest.Connect(t, s.Primary().DSN).PgConn()
+	steps, rev := strings.Split(writeBehindFilter, ";"), 0
+	for do, undo := range map[string]string{
+		unlistRest: listRest,
+		"ALTER PUBLICATION freshet_partitions SET TABLE rest WHERE (id > 1)": "ALTER PUBLICATION freshet_partitions SET TABLE rest",
+		"ALTER PUBLICATION freshet_partitions SET (publish = 'insert')":      "ALTER PUBLICATION freshet_partitions SET (publish = 'insert, update, delete')",
+	} {
+		c.warm("trips:1")
+		s.exec(do + ";" + writeBehindFilter + ";" + undo)
+		rev++
+		c.follows("trips:1", tripRow(1, rev))
+	}
+
+	// This write is hidden, and commits only after the row could have been read again.
+	s.exec(unlistRest + ";" + steps[0])
+	check(t, writer.Exec(t.Context(), "BEGIN;"+steps[1]).Close())
+	s.exec(steps[2] + ";" + listRest)
+	time.Sleep(bound)
+	c.follows("trips:1", tripRow(1, rev))
+	check(t, writer.Exec(t.Context(), "COMMIT").Close())
+	c.follows("trips:1", tripRow(1, rev+1))
+}
+
+func TestAStreamTakesUpAPublicationThatIsNewerThanItself(t *testing.T) {
+	t.Parallel()
+	c := preparePartitionedTrips(t)
+	s := c.shards[0]
+	s.exec("DROP PUBLICATION freshet_partitions; UPDATE freshet.shard SET format = 4")
+	c.start(1)
+	c.warm("trips:1")
+	s.exec(c.setupSQL(0) + replaceTrigger(""))
+	s.setRev(1, 1)
+	c.follows("trips:1", tripRow(1, 1))
+	c.warm("trips:1")
+	s.exec(writeBehindFilter)
+	c.follows("trips:1", tripRow(1, 2))
 }
 
 func TestABriefRowFilterHidesNoWriteFromASetUpWithoutTheEventTrigger(t *testing.T) {

@@ -82,6 +82,8 @@ type relationFact struct {
 	Link string
 	// Changed is the xmin of its row in pg_class.
 	Changed string
+	// Listing is the xmin of its row in setup.PartitionsPublication, if that has no filter.
+	Listing string
 	// Manager is the extension, if any, that has taken over the table's rows.
 	Manager       string
 	Name          string
@@ -173,10 +175,12 @@ type publishedFact struct {
 	ViaRoot  bool `json:"via_root"`
 	Filtered bool
 	// Filterable says that PostgreSQL would obey a row filter on a partition. One that comes and goes leaves no trace,
-	// so the table's entries last only as long as the event trigger that keeps such filters off.
+	// so the table's entries last only as long as the event trigger that keeps such filters off, and the listings that overrule them.
 	Filterable bool
 	// EventTrigger is the xmin of that trigger's row, if the table is Filterable and the trigger always fires.
 	EventTrigger string `json:"event_trigger"`
+	// Partitions is the xmin of setup.PartitionsPublication, if the table is Filterable and that has every write.
+	Partitions string
 }
 
 // usedFact tells apart the versions of a user-defined type's labels or fields.

@@ -11,7 +11,7 @@ WITH RECURSIVE
     FROM tree, LATERAL (SELECT inhrelid, xmin FROM pg_inherits WHERE inhparent = tree.oid AND NOT inhdetachpending OFFSET 0) i
     {{partitions}}),
   relations AS MATERIALIZED (
-    SELECT tree.*, c.*, k.*, i.*, k.key <@ i.identity_key AS key_is_identity {{indexes}}
+    SELECT tree.*, c.*, k.*, i.*, l.*, k.key <@ i.identity_key AS key_is_identity {{indexes}}
     FROM tree, LATERAL (
       SELECT relname AS name, relkind AS kind, relpersistence AS persistence, relfilenode AS file,
         relreplident AS identity, relrowsecurity AS row_security, relispartition AS partition,
@@ -28,7 +28,10 @@ WITH RECURSIVE
       FROM pg_constraint WHERE conrelid = tree.oid AND contype = 'p' OFFSET 0) k ON true
     LEFT JOIN LATERAL (
       SELECT (indkey::smallint[])[:indnkeyatts - 1] AS identity_key, xmin AS identity_changed
-      FROM pg_index WHERE c.identity = 'i' AND indrelid = tree.oid AND indisreplident AND indisvalid OFFSET 0) i ON true),
+      FROM pg_index WHERE c.identity = 'i' AND indrelid = tree.oid AND indisreplident AND indisvalid OFFSET 0) i ON true
+    LEFT JOIN LATERAL (
+      SELECT xmin AS listing FROM pg_publication_rel WHERE c.partition AND prrelid = tree.oid AND prqual IS NULL AND prattrs IS NULL
+        AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'freshet_partitions') OFFSET 0) l ON true),
   columns AS MATERIALIZED (
     SELECT r.config, a.*
     FROM relations r, LATERAL (
@@ -70,7 +73,8 @@ WITH RECURSIVE
     SELECT 'published', hash_record_extended(f, 0), to_json(f), NULL FROM (
       SELECT p.xmin AS changed, pubinsert AND pubupdate AND pubdelete AND pubtruncate AS complete,
         pubviaroot AS via_root, r.*,
-        CASE WHEN filterable THEN (SELECT xmin FROM pg_event_trigger WHERE evtname = 'freshet' AND evtenabled = 'A') END AS event_trigger
+        CASE WHEN filterable THEN (SELECT xmin FROM pg_event_trigger WHERE evtname = 'freshet' AND evtenabled = 'A') END AS event_trigger,
+        CASE WHEN filterable THEN (SELECT xmin FROM pg_publication WHERE pubname = 'freshet_partitions' AND pubinsert AND pubupdate AND pubdelete AND NOT pubviaroot) END AS partitions
       FROM pg_publication p, LATERAL (
         SELECT oid, prrelid AS relation, prqual IS NOT NULL OR prattrs IS NOT NULL AS filtered,
           NOT pubviaroot AND (SELECT relkind = 'p' FROM pg_class WHERE oid = prrelid) AS filterable

@@ -32,7 +32,7 @@ SELECT EXISTS (SELECT FROM locks WHERE database = (SELECT oid FROM pg_database W
       OR classid = 'pg_type'::regclass AND objid = ANY ('%s') AND mode = 'ExclusiveLock')
     AND virtualtransaction IN (SELECT virtualtransaction FROM locks WHERE locktype = 'transactionid'))
   OR EXISTS (SELECT FROM (SELECT xmax FROM pg_namespace WHERE oid = ANY ('%s')
-      UNION ALL SELECT xmax FROM pg_publication WHERE pubname = 'freshet'
+      UNION ALL SELECT xmax FROM pg_publication WHERE pubname IN ('freshet', 'freshet_partitions')
       UNION ALL SELECT xmax FROM pg_event_trigger WHERE evtname = 'freshet') rows
     WHERE xmax <> '0' AND age(xmax) <= age(pg_snapshot_xmin(pg_current_snapshot())::xid))`
 
@@ -78,6 +78,8 @@ func (r *Reading) SignSQL() string {
 	if partitioned {
 		direct += sumOfIDs + "pg_inherits WHERE inhdetachpending OR xmax <> '0')"
 		direct += ",\n  ARRAY(SELECT ARRAY[xmin, xmax] FROM pg_event_trigger WHERE evtname = 'freshet')"
+		direct += ",\n  ARRAY(SELECT ARRAY[xmin, xmax] FROM pg_publication WHERE pubname = 'freshet_partitions')"
+		direct += sumOfIDs + "pg_publication_rel WHERE xmax <> '0')"
 	}
 	altering := fmt.Sprintf(alteringSQL, array(relations), array(composites), array(enums), array(schemas))
 	unsettled := fmt.Sprintf(unsettledSQL, array(relations), array(enums), array(composites))

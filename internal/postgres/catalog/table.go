@@ -35,6 +35,8 @@ const (
 	RoutedFormat = 3
 	// RightsFormat is the first that keeps its role's rights to itself.
 	RightsFormat = 5
+	// listingFormat is the first that has setup.PartitionsPublication.
+	listingFormat = 5
 )
 
 // heapMethod is the oid of the built-in table access method.
@@ -84,6 +86,22 @@ func (f *facts) checkPublished(tree []relationFact, name sqltext.Relation) error
 	if published.Filterable && published.EventTrigger == "" && f.shard.Format >= InterlockFormat {
 		return fmt.Errorf("%s is partitioned, and event trigger freshet is missing or not always enabled, so a row filter could hide its writes; "+
 			"run ALTER EVENT TRIGGER freshet ENABLE ALWAYS, or %s", name, runSetup)
+	}
+	if published.Filterable && f.shard.Format >= listingFormat {
+		return checkListed(published, tree)
+	}
+	return nil
+}
+
+// checkListed reports a partition whose writes a row filter could hide with no trace.
+func checkListed(published publishedFact, tree []relationFact) error {
+	if published.Partitions == "" {
+		return fmt.Errorf("publication %s is missing or altered, so a row filter could hide a partition's writes; %s", setup.PartitionsPublication, runSetup)
+	}
+	for _, r := range tree {
+		if r.Kind == ordinaryTable && r.Listing == "" {
+			return fmt.Errorf("publication %s lacks partition %s, or filters it; run SELECT freshet.publish()", setup.PartitionsPublication, sqltext.Identifier(r.Name))
+		}
 	}
 	return nil
 }
@@ -144,7 +162,7 @@ func (f *facts) table(spec config.Spec, index int, tree []relationFact) (*table,
 	if err := cmp.Or(f.checkShard(spec), f.checkPublished(tree, name)); err != nil {
 		return nil, err
 	}
-	t.plan = fill.Plan{Relation: name, OID: uint32(root.OID), KeyOID: uint32(root.KeyOID),
+	t.plan = fill.Plan{Relation: name, OID: uint32(root.OID), KeyOID: uint32(root.KeyOID), Listed: f.published[root.OID].Partitions != "",
 		Partitioned: root.Kind == partitionedTable, Whole: len(configured.Columns) == 0, Reference: configured.Reference != nil}
 
 	columns, err := f.columnsOf(index, t.plan)

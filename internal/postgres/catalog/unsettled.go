@@ -19,7 +19,8 @@ SELECT string_agg(DISTINCT CASE WHEN object IN (SELECT relation FROM pg_locks WH
     AND database = (SELECT oid FROM pg_database WHERE datname = current_database())) THEN '-' ELSE object::text END, ' ')
 FROM pg_current_snapshot() s, (
   SELECT 0::oid, xmax FROM pg_publication WHERE pubname = 'freshet'
-  UNION ALL SELECT prrelid, r.xmax FROM pg_publication p JOIN pg_publication_rel r ON prpubid = p.oid WHERE pubname = 'freshet'
+  UNION ALL SELECT prrelid, r.xmax FROM pg_publication p JOIN pg_publication_rel r ON prpubid = p.oid WHERE pubname IN ('freshet', 'freshet_partitions')
+  UNION ALL SELECT partrelid, p.xmax FROM pg_publication p, pg_partitioned_table WHERE pubname = 'freshet_partitions' AND p.xmax <> '0'
   UNION ALL SELECT partrelid, e.xmax FROM pg_event_trigger e, pg_partitioned_table WHERE evtname = 'freshet' AND e.xmax <> '0'
   UNION ALL SELECT inhrelid, xmax FROM pg_inherits WHERE inhrelid = ANY ('%s')
   UNION ALL SELECT enumtypid, xmax FROM pg_enum WHERE enumtypid = ANY ('%s')

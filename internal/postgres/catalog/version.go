@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -49,8 +50,10 @@ func (f *facts) marks(t *table, tree []relationFact) origin.TableVersion {
 		case f.published[tree[0].OID].ViaRoot:
 			// The stream then hides a partition's replica identity, which may be changed and restored.
 			v.Parts = append(v.Parts, mark(part, r.Changed, r.IdentityChanged))
-		default:
+		case r.Listing == "":
 			v.Parts = append(v.Parts, part)
+		default:
+			v.Parts = append(v.Parts, markNumbers(uint64(part), xxhash.Sum64String(r.Listing)))
 		}
 	}
 	for i, column := range t.columns {
@@ -145,6 +148,17 @@ func (f *facts) publicationMark(tree []relationFact) (m origin.Mark) {
 		if published, ok := f.published[r.OID]; ok {
 			m = mark(m, published)
 		}
+		if r.listedLate() {
+			m = markNumbers(uint64(m), xxhash.Sum64String(r.Listing))
+		}
 	}
 	return m
+}
+
+// listedLate reports whether a partition was listed by a later transaction than the one that attached it, and so may have had writers by then.
+func (r relationFact) listedLate() bool {
+	const widestTransaction = 1 << 24 // how far a subtransaction's id may be past its parent's
+	listed, err := strconv.ParseUint(r.Listing, 10, 32)
+	attached, _ := strconv.ParseUint(r.Link, 10, 32)
+	return err == nil && uint32(attached-listed) > widestTransaction
 }

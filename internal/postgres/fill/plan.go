@@ -34,6 +34,8 @@ type Plan struct {
 	// Parents are the table and those of its partitions that are partitioned, likewise. Links is from DigestLinks.
 	Parents []byte `json:"parents,omitempty"`
 	Links   string `json:"links,omitempty"`
+	// Listed says that a stream is sure to have the partitions' changes only if it reads their own publication too.
+	Listed bool `json:"listed,omitempty"`
 	// Unpruned says that the key does not tell which partition its rows are in.
 	Unpruned bool `json:"unpruned,omitempty"`
 	// Composites are the composite types that the columns are made of.

@@ -11,7 +11,8 @@ BEGIN
     FROM unnest(relations) given, array_prepend(given, ARRAY(SELECT relid::oid FROM pg_partition_ancestors(given))) lineage
     WHERE given IS DISTINCT FROM to_regclass('freshet.ownership') AND (lineage && cached
       OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = given AND tgname = ANY (freshet.trigger_names()) OFFSET 0)
-      OR EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid WHERE pubname = 'freshet' AND prrelid = given)));
+      OR EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid WHERE pubname IN ('freshet', 'freshet_partitions')
+        AND prrelid IN (SELECT freshet.tree(given, (current_setting('freshet.listing_due', true) = 'on') IS TRUE)))));
 END
 $$;
 
@@ -47,7 +48,9 @@ BEGIN
       UNION
       -- A partition that is listed by itself can have a filter, which may hide writes and then go without a trace.
       SELECT prrelid FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
-      WHERE pubname = 'freshet' AND pg_partition_root(prrelid) <> prrelid AND prrelid <> ALL (freshet.cached_relations()));
+      WHERE pubname = 'freshet' AND pg_partition_root(prrelid) <> prrelid AND prrelid <> ALL (freshet.cached_relations())
+      UNION
+      SELECT part FROM freshet.mislisted(NULL));
   ELSE
     -- A command that reaches down to a table's descendants names only that table.
     RETURN ARRAY(WITH RECURSIVE

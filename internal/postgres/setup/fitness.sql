@@ -1,16 +1,16 @@
 -- Names all the tables that cannot be served. The set-up stops for one that it would harm, or whose rows it cannot place.
 
 -- PostgreSQL rejects UPDATE and DELETE on a published table whose replica identity is missing or
--- cannot be published, and a columnar one rejects INSERT. This says why that could befall a table or one of its
--- partitions, or why its writes would not be in the log, with the fix. Otherwise it returns NULL.
+-- cannot be published, and a columnar one rejects INSERT. This says why that could befall a table or its
+-- partitions, or why their writes would not be in the log, with the fix.
 -- It takes no lock. Whether a published table is served is for the nodes to say.
-CREATE OR REPLACE FUNCTION freshet.unpublishable(relation oid) RETURNS text
+CREATE OR REPLACE FUNCTION freshet.unfit_parts(relation oid) RETURNS TABLE (part oid, why text)
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
   WITH RECURSIVE tree(oid) AS (
     SELECT relation
     UNION ALL
     SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = tree.oid JOIN pg_class c ON c.oid = inhrelid WHERE relispartition)
-  SELECT format(problem, c.oid::regclass, extname)
+  SELECT c.oid, format(problem, c.oid::regclass, extname)
   FROM tree JOIN pg_class c USING (oid) LEFT JOIN pg_index k ON indrelid = c.oid AND indisprimary
     LEFT JOIN (pg_depend JOIN pg_extension e ON refclassid = e.tableoid AND refobjid = e.oid)
       ON classid = c.tableoid AND objid = c.oid AND objsubid = 0 AND deptype = 'n', LATERAL (SELECT CASE
@@ -27,7 +27,13 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
     WHEN relreplident = 'f' AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v' AND NOT attisdropped)
       THEN '%s has a virtual generated column and REPLICA IDENTITY FULL; run ALTER TABLE %1$s REPLICA IDENTITY DEFAULT'
   END) AS found(problem)
-  WHERE problem IS NOT NULL LIMIT 1
+  WHERE problem IS NOT NULL
+$$;
+
+-- The first such reason, or NULL.
+CREATE OR REPLACE FUNCTION freshet.unpublishable(relation oid) RETURNS text
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT why FROM freshet.unfit_parts(relation) LIMIT 1
 $$;
 
 -- Why a table's keys would not lead to the shards that have its rows, with the fix, or NULL.

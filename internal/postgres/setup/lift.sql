@@ -9,6 +9,10 @@ CREATE OR REPLACE FUNCTION freshet.a_word() RETURNS text LANGUAGE sql IMMUTABLE
 CREATE OR REPLACE FUNCTION freshet.a_name() RETURNS text LANGUAGE sql STABLE
   RETURN format($re$((?:%1$s\s*\.\s*)*%1$s)$re$, freshet.a_word());
 
+-- A pattern that captures an altered table's name, and what is done to it.
+CREATE OR REPLACE FUNCTION freshet.an_alteration() RETURNS text LANGUAGE sql STABLE
+  RETURN format($re$\malter\s+table\s+(?:if\s+exists\s+)?(?:only[\s(]+)?%s([^;]*)$re$, freshet.a_name());
+
 -- A query's statements, without their comments and strings.
 CREATE OR REPLACE FUNCTION freshet.statements(query text) RETURNS SETOF text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
@@ -58,7 +62,7 @@ BEGIN
     done := counted[2];
     total := counted[3];
   ELSE
-    sought := (SELECT concat('\W(?:freshet(?:_\w+)?', string_agg('|' || regexp_replace(replace(relname, '"', '""'), '[][\\^$.|?*+(){}]', '\\\&', 'g'), ''), ')\W')
+    sought := (SELECT concat('\W(?:freshet(?:_\w+)?|set\s+unlogged', string_agg('|' || regexp_replace(replace(relname, '"', '""'), '[][\\^$.|?*+(){}]', '\\\&', 'g'), ''), ')(?!\w)')
       FROM pg_class WHERE oid = ANY (freshet.cached_relations()));
     IF nested THEN
       source := regexp_replace(regexp_replace(source, '^[^\n]*\n(?:[^"\n]{0,20}")?', ''), '"?\n[^\n]{0,12}PL/pgSQL.*', '');
@@ -112,7 +116,7 @@ BEGIN
   FOR t IN
     WITH named(relation, attribute, trigger) AS (
       SELECT freshet.meant(altered[1], path), coalesce(change[1], change[2]), NULL
-      FROM regexp_matches(command, format('\malter\s+table\s+(?:if\s+exists\s+)?(?:only[\s(]+)?%s([^;]*)', freshet.a_name()), 'gi') altered,
+      FROM regexp_matches(command, freshet.an_alteration(), 'gi') altered,
         regexp_matches(altered[2], format('\malter\s+(?:column\s+)?(%1$s)\s+(?:set\s+data\s+)?type\M|\mdrop\s+(?:column\s+)?(?:if\s+exists\s+)?(%1$s)', freshet.a_word()), 'gi') change
       UNION
       SELECT freshet.meant(made[2], path), NULL, made[1] FROM regexp_matches(command, '\mCREATE TRIGGER[ "]+(freshet_\w+)"? [A-Z ]+ ON +' || freshet.a_name(), 'g') made)
@@ -134,21 +138,42 @@ $$;
 
 -- A dump or a migration that adds a table to the publication would fail if freshet.follow_ddl had just done so.
 -- This takes such tables out first, and returns them.
-CREATE OR REPLACE FUNCTION freshet.unpublish_for(command text) RETURNS oid[]
+CREATE OR REPLACE FUNCTION freshet.unpublish_for(command text, publication name) RETURNS oid[]
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET jit = off AS $$
 DECLARE
   named oid[] := ARRAY(SELECT prrelid FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN pg_class c ON c.oid = prrelid
-    WHERE pubname = 'freshet' AND pg_has_role(session_user, pubowner, 'MEMBER') AND prrelid = ANY (freshet.cached_relations()) AND EXISTS (
-      SELECT FROM regexp_matches(command, '\malter\s+publication\s+"?freshet"?\s+add\M([^;]*)', 'gi') added, regexp_matches(added[1], freshet.a_word(), 'g') word
+    WHERE pubname = publication AND pg_has_role(session_user, pubowner, 'MEMBER') AND coalesce(pg_partition_root(prrelid)::oid, prrelid) = ANY (freshet.cached_relations()) AND EXISTS (
+      SELECT FROM regexp_matches(command, format('\malter\s+publication\s+"?%s"?\s+add\M([^;]*)', publication), 'gi') added, regexp_matches(added[1], freshet.a_word(), 'g') word
       WHERE relname = lower(word[1] COLLATE "C") OR word[1] = '"' || replace(relname, '"', '""') || '"'));
   begun tid;
 BEGIN
   IF named <> '{}' THEN
     begun := freshet.begin_mending();
-    EXECUTE 'ALTER PUBLICATION freshet DROP TABLE ONLY ' || array_to_string(named::regclass[], ', ONLY ');
+    EXECUTE format('ALTER PUBLICATION %I DROP TABLE ONLY %s', publication, array_to_string(named::regclass[], ', ONLY '));
     PERFORM freshet.end_mending(begun);
   END IF;
   RETURN named;
+END
+$$;
+
+-- PostgreSQL makes no table unlogged that a publication lists. This takes such a partition out first, and returns it.
+CREATE OR REPLACE FUNCTION freshet.unlist_for(command text, path text) RETURNS SETOF oid
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET jit = off AS $$
+DECLARE
+  part  regclass;
+  begun tid;
+BEGIN
+  FOR part IN SELECT prrelid FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN pg_class c ON c.oid = prrelid
+    WHERE pubname = 'freshet_partitions' AND pg_has_role(session_user, relowner, 'MEMBER')
+      AND prrelid = ANY (ARRAY(SELECT freshet.meant(altered[1], path)
+        FROM regexp_matches(command, freshet.an_alteration(), 'gi') altered WHERE altered[2] ~* '\mset\s+unlogged\M'))
+  LOOP
+    EXECUTE format('LOCK ONLY %s', part);
+    begun := freshet.begin_mending();
+    PERFORM freshet.set_listed(ARRAY[part::oid], false);
+    PERFORM freshet.end_mending(begun);
+    RETURN NEXT part;
+  END LOOP;
 END
 $$;
 
@@ -189,7 +214,8 @@ BEGIN
       PERFORM freshet.keep_identity(path);
     ELSIF command <> '' AND freshet.follows_ddl() THEN
       PERFORM set_config(freshet.note_name('made way', context),
-        CASE tag WHEN 'ALTER PUBLICATION' THEN freshet.unpublish_for(command) ELSE ARRAY(SELECT freshet.lift_for(command, path)) END::text, true);
+        CASE tag WHEN 'ALTER PUBLICATION' THEN freshet.unpublish_for(command, 'freshet') || freshet.unpublish_for(command, 'freshet_partitions')
+        ELSE ARRAY(SELECT freshet.lift_for(command, path) UNION ALL SELECT freshet.unlist_for(command, path)) END::text, true);
     END IF;
   EXCEPTION WHEN invalid_parameter_value THEN
     NULL; -- What looked like a name is none.

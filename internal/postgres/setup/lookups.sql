@@ -91,7 +91,7 @@ DECLARE
   part    regclass;
   problem text;
 BEGIN
-  IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname <> 'freshet') THEN
+  IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname NOT IN ('freshet', 'freshet_partitions')) THEN
     RETURN;
   END IF;
   FOR part IN SELECT DISTINCT c.oid FROM pg_event_trigger_ddl_commands(), freshet.tree(objid) below JOIN pg_class c ON c.oid = below

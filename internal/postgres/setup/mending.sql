@@ -4,7 +4,7 @@ DO $$
 BEGIN
   IF to_regclass('freshet.chores') IS NULL THEN
     CREATE UNLOGGED TABLE freshet.chores (
-      relation oid,  -- a table that is to be mended at the commit, or NULL while Freshet's own commands run
+      relation oid,  -- a table that is to be mended at the commit, 0 for the list of partitions, or NULL while Freshet's own commands run
       tries    integer NOT NULL DEFAULT 0,
       CONSTRAINT only_the_set_up_writes CHECK (has_schema_privilege('freshet', 'CREATE'))
     ) WITH (vacuum_truncate = false);
@@ -46,10 +46,18 @@ BEGIN
 END
 $$;
 
-CREATE OR REPLACE FUNCTION freshet.end_mending(begun tid) RETURNS void
-LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+-- Like freshet.mending, it reads no other row of the chores.
+CREATE OR REPLACE FUNCTION freshet.drop_chore(chore tid) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
 BEGIN
-  DELETE FROM freshet.chores WHERE ctid = begun;
+  DELETE FROM freshet.chores WHERE ctid = chore;
+END
+$$;
+
+CREATE OR REPLACE FUNCTION freshet.end_mending(begun tid) RETURNS void
+LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM freshet.drop_chore(begun);
   SET LOCAL freshet.mending = off;
 END
 $$;
@@ -70,6 +78,9 @@ DECLARE
   tried integer;
 BEGIN
   IF TG_RELID <> 'freshet.chores'::regclass THEN
+    RETURN NULL;
+  ELSIF NEW.relation = 0 THEN
+    PERFORM freshet.finish_listing(NEW.ctid);
     RETURN NULL;
   END IF;
   DELETE FROM freshet.chores WHERE relation = NEW.relation RETURNING tries INTO tried;

@@ -67,6 +67,7 @@ BEGIN
   PERFORM freshet.pass_identity_down(relation) FROM freshet.keys
   WHERE freshet.lookups() ? prefix AND (among IS NULL OR relation = ANY (among)) GROUP BY relation;
   PERFORM freshet.mend_publication(among);
+  PERFORM freshet.list_partitions(among, among IS NULL);
   -- Each step may have waited for another migration.
   PERFORM freshet.require_present(coalesce(among, freshet.cached_relations()));
   PERFORM freshet.end_mending(begun);
@@ -78,25 +79,35 @@ DECLARE
   -- From 18 on, a table with a generated column in its replica identity needs that published.
   generated boolean := current_setting('server_version_num')::integer >= 180000;
   options   text := 'publish = ''insert, update, delete, truncate''' || CASE WHEN generated THEN ', publish_generated_columns = stored' ELSE '' END;
+  owner     regrole := (SELECT nspowner FROM pg_namespace WHERE nspname = 'freshet');
   pub       pg_publication;
-  via_root  boolean;
+  -- Only the event trigger lists each new partition as it comes. PostgreSQL also ignores a partition's filter if it
+  -- publishes the changes as the parent's, but each then costs a fill.
+  via_root  boolean := NOT freshet.follows_ddl();
 BEGIN
-  SELECT * INTO pub FROM pg_publication WHERE pubname = 'freshet';
-  IF NOT FOUND THEN
+  IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname = 'freshet') THEN
     EXECUTE format('CREATE PUBLICATION freshet WITH (%s)', options);
-    SELECT * INTO pub FROM pg_publication WHERE pubname = 'freshet';
-  ELSIF pub.puballtables OR EXISTS (SELECT FROM pg_publication_namespace WHERE pnpubid = pub.oid) THEN
-    RAISE 'publication freshet covers whole schemas; run DROP PUBLICATION freshet, then this script again';
+  END IF;
+  IF NOT via_root AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = 'freshet_partitions') THEN
+    EXECUTE format('CREATE PUBLICATION freshet_partitions WITH (%s)', options);
+  END IF;
+  IF NOT via_root AND (SELECT pubowner <> owner FROM pg_publication WHERE pubname = 'freshet_partitions') THEN
+    EXECUTE format('ALTER PUBLICATION freshet_partitions OWNER TO %s', owner);
+  END IF;
+  SELECT * INTO pub FROM pg_publication p
+  WHERE pubname IN ('freshet', 'freshet_partitions') AND (puballtables OR EXISTS (SELECT FROM pg_publication_namespace WHERE pnpubid = p.oid));
+  IF FOUND THEN
+    RAISE 'publication % covers whole schemas; run DROP PUBLICATION %, then this script again', pub.pubname, pub.pubname;
   END IF;
   PERFORM freshet.publish();
   PERFORM freshet.grant_reads(k) FROM freshet.keys k;
-
-  -- Only the event trigger keeps row filters off partitions, where one can hide writes and then go without a trace.
-  -- PostgreSQL ignores those if it publishes a partition's changes as the parent's, but each then costs a fill.
-  via_root := NOT freshet.follows_ddl();
-  IF NOT (pub.pubinsert AND pub.pubupdate AND pub.pubdelete AND pub.pubtruncate AND pub.pubviaroot = via_root
-      AND (NOT generated OR to_jsonb(pub)->>'pubgencols' = 's')) THEN
-    EXECUTE format('ALTER PUBLICATION freshet SET (%s, publish_via_partition_root = %s)', options, via_root::text);
-  END IF;
+  FOR pub IN SELECT * FROM pg_publication WHERE pubname IN ('freshet', 'freshet_partitions') AND pg_has_role(pubowner, 'USAGE') LOOP
+    IF via_root AND pub.pubname <> 'freshet' THEN
+      DROP PUBLICATION freshet_partitions;
+    ELSIF NOT (pub.pubinsert AND pub.pubupdate AND pub.pubdelete AND pub.pubtruncate AND pub.pubviaroot = via_root
+        AND (NOT generated OR to_jsonb(pub)->>'pubgencols' = 's')) THEN
+      EXECUTE format('ALTER PUBLICATION %I SET (%s, publish_via_partition_root = %s)', pub.pubname, options, via_root::text);
+    END IF;
+  END LOOP;
 END
 $$;

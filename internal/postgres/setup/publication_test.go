@@ -13,7 +13,7 @@ import (
 )
 
 const published = `SELECT string_agg(concat(relname, pg_get_expr(prqual, prrelid)), ' ' ORDER BY relname)
-	FROM pg_publication_rel JOIN pg_class c ON c.oid = prrelid`
+	FROM pg_publication_rel JOIN pg_class c ON c.oid = prrelid WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'freshet')`
 
 const generated = "g int GENERATED ALWAYS AS (v + 1) STORED"
 
@@ -103,9 +103,9 @@ func TestSetUpRestoresThePublicationAndOtherwiseLeavesItAlone(t *testing.T) {
 		ALTER PUBLICATION freshet SET TABLE keyless, trips WHERE (id > 0)`)
 	pgtest.Exec(t, primary, script)
 	expect(t, primary, published, "trips")
-	expect(t, primary, "SELECT pubupdate AND pubdelete AND pubtruncate FROM pg_publication", "true")
+	expect(t, primary, "SELECT bool_and(pubupdate AND pubdelete AND pubtruncate) FROM pg_publication", "true")
 
-	const versions = "SELECT concat(p.xmin, ' ', r.xmin) FROM pg_publication p, pg_publication_rel r"
+	const versions = "SELECT string_agg(concat(p.xmin, ' ', r.xmin), ' ' ORDER BY p.oid, r.oid) FROM pg_publication p, pg_publication_rel r"
 	before := pgtest.Value[string](t, primary, versions)
 	pgtest.Exec(t, primary, script+"ALTER TABLE trips ADD more int; CREATE TABLE other (id int); CREATE TEMP TABLE trips (id int PRIMARY KEY)")
 	expect(t, primary, versions, before)
@@ -154,7 +154,7 @@ func TestAMigrationMayPublishATableThatTheTriggerHasPublished(t *testing.T) {
 		for _, query := range queries {
 			pgtest.Exec(t, primary, query)
 		}
-		if got := pgtest.Value[string](t, primary, published+" WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'freshet')"); got != "trips" {
+		if got := pgtest.Value[string](t, primary, published); got != "trips" {
 			t.Errorf("after %q: published are %q", queries, got)
 		}
 	}

@@ -237,6 +237,8 @@ func checkMigrated(t *testing.T, conn *pgx.Conn, table string) {
 	for wrong, query := range map[string]string{
 		"lacks a trigger": `SELECT bool_or(4 <> (SELECT count(*) FROM pg_trigger WHERE tgrelid = c.oid AND tgname LIKE 'freshet%%' AND tgenabled = 'A'))
 			FROM pg_class c WHERE '%s'::regclass IN (oid, pg_partition_root(oid))`,
+		"has a fit partition that is not listed": `SELECT EXISTS (SELECT FROM pg_partition_tree('%s') WHERE isleaf AND freshet.unpublishable(relid) IS NULL
+			AND relid NOT IN (SELECT prrelid FROM pg_publication_rel))`,
 		"has a row that would read as absent": "SELECT freshet.confined('%s'::regclass) AND EXISTS (SELECT FROM %[1]s WHERE id::text ~ '[13579]$|rome')",
 		"is fit, but not published":           "SELECT freshet.unpublishable('%s'::regclass) IS NULL AND '%[1]s'::regclass NOT IN (SELECT prrelid FROM pg_publication_rel)",
 	} {

@@ -30,8 +30,12 @@ const Format = 5
 // OldProblem says what is wrong with a shard that has an earlier format.
 const OldProblem = "its set-up is from an older release, through which other roles can gain the rights of the one that ran it"
 
-// Publication is the name of the publication that the script creates.
-const Publication = "freshet"
+// The publications that the script creates. The first lists the cached tables. The second lists their partitions,
+// unless the first publishes those as their parents.
+const (
+	Publication           = "freshet"
+	PartitionsPublication = "freshet_partitions"
+)
 
 //go:embed *.sql
 var files embed.FS
@@ -40,7 +44,7 @@ var files embed.FS
 var parts = []string{
 	"preflight", "trust", "records", "intruders", "callers", "former", "naming", "identity", "address", "admission", "runs", "disk", "view", "lookups", "shard", "hash", "owner", "route", "buckets",
 	"mending", "snapshot", "bar", "triggers", "fitness", "code", "lift", "confine", "restores", "events",
-	"keys", "reads", "publication", "durability", "confirmations", "rest", "promotion", "guard", "token", "move", "grants", "finish",
+	"keys", "reads", "partitions", "publication", "durability", "confirmations", "rest", "promotion", "guard", "token", "move", "grants", "finish",
 }
 
 func part(name string) string {

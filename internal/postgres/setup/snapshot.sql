@@ -18,11 +18,11 @@ CREATE OR REPLACE FUNCTION freshet.superseded(changer xid) RETURNS boolean LANGU
       THEN pg_xact_status((pg_snapshot_xmax(s)::text::bigint + age(pg_snapshot_xmax(s)::xid) - age(changer))::text::xid8) = 'committed' ELSE false END
     FROM pg_current_snapshot() s);
 
--- The oid of a table's row in publication freshet at this moment, or NULL.
-CREATE OR REPLACE FUNCTION freshet.listing(relation oid) RETURNS oid
+-- The oid of a table's row in a publication at this moment, or NULL.
+CREATE OR REPLACE FUNCTION freshet.listing(relation oid, publication text) RETURNS oid
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN (pg_get_object_address('publication relation', (pg_identify_object_as_address('pg_class'::regclass, relation, 0)).object_names, '{freshet}')).objid;
+  RETURN (pg_get_object_address('publication relation', (pg_identify_object_as_address('pg_class'::regclass, relation, 0)).object_names, ARRAY[publication])).objid;
 EXCEPTION WHEN undefined_object THEN
   RETURN NULL;
 END
@@ -40,7 +40,7 @@ BEGIN
   PERFORM freshet.require_present_routing();
   SELECT given INTO changed FROM unnest(relations) given
   WHERE EXISTS (SELECT relid::oid FROM pg_partition_tree(given) EXCEPT SELECT freshet.tree(given))
-    OR CASE WHEN given = ANY (freshet.cached_relations()) THEN given NOT IN (SELECT relation FROM freshet.keys) OR freshet.listing(given) IS DISTINCT FROM (
+    OR CASE WHEN given = ANY (freshet.cached_relations()) THEN given NOT IN (SELECT relation FROM freshet.keys) OR freshet.listing(given, 'freshet') IS DISTINCT FROM (
       SELECT max(r.oid) FROM pg_publication p JOIN pg_publication_rel r ON prpubid = p.oid WHERE pubname = 'freshet' AND prrelid = given) END
     OR EXISTS (SELECT FROM freshet.tree(given) part, LATERAL (
         SELECT xmax FROM pg_class WHERE oid = part

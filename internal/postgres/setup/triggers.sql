@@ -222,6 +222,8 @@ BEGIN
     SET LOCAL search_path = pg_catalog, pg_temp;
   END LOOP;
   PERFORM freshet.set_name_slot(NULL);
+  SET LOCAL client_min_messages = warning;
+  DROP PUBLICATION IF EXISTS freshet_partitions;
 END
 $$;
 

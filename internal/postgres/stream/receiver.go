@@ -28,6 +28,8 @@ var (
 	ErrShutdown = errors.New("the member is shutting down")
 	// ErrSilent says that the member stopped answering without closing the connection.
 	ErrSilent = errors.New("the member has not answered for 10 s")
+
+	errNewPublication = errors.New("the set-up has added a publication, which takes a new stream")
 )
 
 // receiver runs the replication protocol around the decoder: batches, positions and feedback.
@@ -35,6 +37,8 @@ type receiver struct {
 	link    *link
 	sink    Sink
 	decoder *decoder
+	// lacksPartitions says that the stream began before their publication was made.
+	lacksPartitions bool
 
 	// through is how far the stream has been decoded, and delivered how far the sink knows.
 	through, delivered wal.LSN
@@ -82,6 +86,9 @@ func (r *receiver) run() error {
 func (r *receiver) drain() error {
 	if err := r.decoder.use(r.sink.Catalog()); err != nil {
 		return err
+	}
+	if r.lacksPartitions && r.decoder.schema.listed {
+		return errNewPublication
 	}
 	for {
 		frame, ok := r.link.next()

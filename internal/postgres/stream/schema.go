@@ -19,6 +19,8 @@ type schema struct {
 	tables []*table
 	// places has an element for every relation in the catalog, which is empty if none is served from it.
 	places map[uint32][]place
+	// listed says that some table's plan is Listed.
+	listed bool
 }
 
 type table struct {
@@ -45,6 +47,7 @@ func newSchema(catalog *origin.Catalog) (*schema, error) {
 			}
 			t.encoder, s.tables = t.plan.Encoder(), append(s.tables, t)
 			t.id, t.rank = t.plan.Orders()
+			s.listed = s.listed || t.plan.Listed
 		}
 		for _, r := range t.Relations {
 			places := s.places[r.OID]

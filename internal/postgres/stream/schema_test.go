@@ -126,7 +126,7 @@ func TestPartitionsInBothPublicationModes(t *testing.T) {
 	r.expect("CREATE TABLE later PARTITION OF trips FOR VALUES FROM (200) TO (300); INSERT INTO later VALUES (201)", "invalidate trips:201")
 	r.learn()
 	r.expect("UPDATE later SET body = 'b'", `put trips:201 {"id":201,"body":"b"}`)
-	r.expect("ALTER TABLE trips DETACH PARTITION later; DELETE FROM later")
+	r.expect("ALTER TABLE trips DETACH PARTITION later; COMMIT; DELETE FROM later")
 	r.expect("TRUNCATE low", "table trips")
 
 	// Under the parent's name, a change does not say which partition it is in.

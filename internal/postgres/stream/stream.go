@@ -21,6 +21,7 @@ import (
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/changes"
+	"github.com/freshet/freshet/internal/postgres/setup"
 	"github.com/freshet/freshet/internal/reactor/socket"
 )
 
@@ -62,6 +63,10 @@ func Run(ctx context.Context, target postgres.Target, sink Sink) error {
 	return fmt.Errorf("stream from %s: %w", target, cmp.Or(context.Cause(ctx), err))
 }
 
+// partitionsSQL returns a row if the stream is to read the partitions' publication. Before PostgreSQL 18, it would fail for one that is missing.
+const partitionsSQL = `SELECT 1 FROM pg_publication WHERE pubname = 'freshet_partitions'
+  AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = 'freshet' AND pubviaroot)`
+
 func run(ctx context.Context, target postgres.Target, slot string, sink Sink) error {
 	conn, err := connect(ctx, target)
 	if err != nil {
@@ -70,11 +75,19 @@ func run(ctx context.Context, target postgres.Target, slot string, sink Sink) er
 	defer postgres.Close(conn)
 	defer context.AfterFunc(ctx, func() { socket.Abort(conn.Conn()) })()
 
+	found, err := postgres.Query(ctx, conn, partitionsSQL)
+	if err != nil {
+		return err
+	}
+	publications := setup.Publication
+	if len(found) > 0 {
+		publications += "," + setup.PartitionsPublication
+	}
 	start, err := newMaking(sink).createSoundSlot(ctx, target, conn, slot)
 	if err != nil {
 		return err
 	}
-	link, err := startReplication(ctx, conn, slot)
+	link, err := startReplication(ctx, conn, slot, publications)
 	if err != nil {
 		return err
 	}
@@ -82,13 +95,14 @@ func run(ctx context.Context, target postgres.Target, slot string, sink Sink) er
 	startPacing(link.socket, target.Caller(), sink)
 	defer target.Caller().Leave()
 	r := &receiver{link: link, sink: sink, decoder: newDecoder(cmp.Or(target.Pending, new(changes.Memory))), through: start.After, delivered: start.After}
+	r.lacksPartitions = len(found) == 0
 	defer r.decoder.close()
 	defer link.room.Release()
 	return r.run()
 }
 
 // startReplication takes the socket over from conn, which must not be used again.
-func startReplication(ctx context.Context, conn *pgconn.PgConn, slot string) (*link, error) {
+func startReplication(ctx context.Context, conn *pgconn.PgConn, slot, publications string) (*link, error) {
 	if err := conn.SyncConn(ctx); err != nil {
 		return nil, fmt.Errorf("start replication: %w", err)
 	}
@@ -98,5 +112,5 @@ func startReplication(ctx context.Context, conn *pgconn.PgConn, slot string) (*l
 	}
 	link := newLink(hijacked.Conn)
 	return link, link.send(&pgproto3.Query{String: "START_REPLICATION SLOT " + slot +
-		" LOGICAL 0/0 (proto_version '2', streaming 'on', publication_names 'freshet')"})
+		" LOGICAL 0/0 (proto_version '2', streaming 'on', publication_names '" + publications + "')"})
 }

@@ -1,0 +1,79 @@
+-- A partition that is listed in publication freshet with a row filter hides its writes, and once taken out leaves no trace.
+-- So streams also read publication freshet_partitions, which lists each partition. PostgreSQL sends what either one lets
+-- through, and a filter in this one must replace a row that the nodes watch.
+
+-- The partitions that this publication has wrongly, and those of some cached tables that it lacks.
+CREATE OR REPLACE FUNCTION freshet.mislisted(among oid[]) RETURNS TABLE (part oid, listed boolean)
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  publication oid   := (SELECT oid FROM pg_publication WHERE pubname = 'freshet_partitions' AND pg_has_role(pubowner, 'USAGE'));
+  cached      oid[] := freshet.cached_relations();
+  root        oid;
+BEGIN
+  RETURN QUERY SELECT prrelid, true FROM pg_publication_rel WHERE prpubid = publication
+    AND (pg_partition_root(prrelid) = ANY (cached) AND prqual IS NULL AND prattrs IS NULL) IS NOT TRUE;
+  FOR root IN SELECT oid FROM pg_class WHERE oid = ANY (cached) AND relkind = 'p' AND (among IS NULL OR oid = ANY (among)) AND publication IS NOT NULL LOOP
+    RETURN QUERY SELECT below, has FROM freshet.tree(root) below, LATERAL (SELECT below IN (SELECT prrelid FROM pg_publication_rel WHERE prpubid = publication)) AS found(has)
+      WHERE has <> (pg_relation_filenode(below) IS NOT NULL AND pg_partition_root(below) = root AND below NOT IN (SELECT u.part FROM freshet.unfit_parts(root) u));
+  END LOOP;
+END
+$$;
+
+-- Adds or drops partitions, but for those that another transaction has seen to since this one's snapshot.
+CREATE OR REPLACE FUNCTION freshet.set_listed(parts oid[], wanted boolean) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  names text := (SELECT string_agg(part::regclass::text, ', ONLY ' ORDER BY part) FROM unnest(parts) part
+    WHERE CASE WHEN pg_table_is_visible(part) IS NOT NULL THEN (freshet.listing(part, 'freshet_partitions') IS NULL) = wanted END);
+BEGIN
+  IF names IS NOT NULL THEN
+    EXECUTE format('ALTER PUBLICATION freshet_partitions %s TABLE ONLY %s', CASE WHEN wanted THEN 'ADD' ELSE 'DROP' END, names);
+  END IF;
+END
+$$;
+
+-- To alter a publication locks it until the commit, which would have migrations of different tables wait for each other.
+-- So a command that is not a migration's last takes out only the partitions whose updates would otherwise fail.
+CREATE OR REPLACE FUNCTION freshet.list_partitions(among oid[], last boolean) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  surplus oid[];
+  missing oid[];
+BEGIN
+  -- A filtered partition is added in the second round, and the third drops any that became unfit during a wait for its lock.
+  FOR round IN 1..3 LOOP
+    SELECT array_agg(DISTINCT part) FILTER (WHERE listed), array_agg(part) FILTER (WHERE NOT listed) INTO surplus, missing FROM freshet.mislisted(among);
+    EXIT WHEN surplus IS NULL AND missing IS NULL;
+    IF NOT last THEN
+      PERFORM freshet.set_listed(ARRAY(SELECT unnest(surplus) INTERSECT SELECT u.part
+        FROM (SELECT DISTINCT coalesce(pg_partition_root(s)::oid, s) FROM unnest(surplus) s) AS roots(root), freshet.unfit_parts(root) u), false);
+      PERFORM freshet.postpone_listing();
+      EXIT;
+    END IF;
+    PERFORM freshet.set_listed(surplus, false), freshet.set_listed(missing, true);
+    PERFORM freshet.require_present(missing);
+  END LOOP;
+END
+$$;
+
+CREATE OR REPLACE FUNCTION freshet.postpone_listing() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF current_setting('freshet.listing_due', true) IS DISTINCT FROM 'on' THEN
+    SET LOCAL freshet.listing_due = on;
+    SET CONSTRAINTS freshet.do_chore DEFERRED;
+    INSERT INTO freshet.chores (relation) VALUES (0);
+  END IF;
+END
+$$;
+
+CREATE OR REPLACE FUNCTION freshet.finish_listing(chore tid) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  begun tid := freshet.begin_mending();
+BEGIN
+  SET LOCAL freshet.listing_due = off;
+  PERFORM freshet.drop_chore(chore), freshet.list_partitions(NULL, true);
+  PERFORM freshet.end_mending(begun);
+END
+$$;
