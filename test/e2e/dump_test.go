@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/lab/sandbox/pgbin"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
@@ -16,17 +17,29 @@ func (s *shard) dump(selection ...string) (restore func(options ...string)) {
 	archive, err := installation.Command("pg_dump", append(selection, "--format=custom", s.Primary().DSN)...).Output()
 	check(s.t, err)
 	return func(options ...string) {
-		// One transaction that locks every table can deadlock with any query of two, and then changes nothing.
-		eventually(s.t, func() error {
-			command := installation.Command("pg_restore", append(options, "--clean", "--if-exists", "--dbname", s.Primary().DSN)...)
-			command.Stdin = bytes.NewReader(archive)
-			output, err := command.CombinedOutput()
-			if err != nil && !bytes.Contains(output, []byte("deadlock detected")) {
-				s.t.Fatalf("pg_restore: %v\n%s", err, output)
-			}
-			return err
-		})
+		command := installation.Command("pg_restore", append(options, "--clean", "--if-exists", "--dbname", s.Primary().DSN)...)
+		command.Stdin = bytes.NewReader(archive)
+		if output, err := command.CombinedOutput(); err != nil {
+			s.t.Fatalf("pg_restore: %v\n%s", err, output)
+		}
 	}
+}
+
+// The restore's wait may begin before the probe's, for which a shorter deadlock_timeout stands in.
+func TestAProbeGivesWayToARestore(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, solo)
+	s := c.shards[0]
+	restore := pgtest.Connect(t, s.Primary().DSN).PgConn()
+	check(t, restore.Exec(t.Context(), "BEGIN; SET deadlock_timeout = '900ms'; SET statement_timeout = '1min'; LOCK freshet.ownership").Close())
+	locked := restore.Exec(t.Context(), `DO $$ BEGIN
+		WHILE NOT EXISTS (SELECT FROM pg_locks GROUP BY pid HAVING bool_or(NOT granted) AND bool_or(relation = 'freshet.shard'::regclass)) LOOP
+			PERFORM pg_sleep(0.001);
+		END LOOP; LOCK freshet.shard; END $$; COMMIT`)
+	s.exec("ALTER TABLE trips ALTER rev SET STATISTICS 5") // which has the probe read both tables
+	check(t, locked.Close())
+	s.setRev(1, 1)
+	c.follows("trips:1", tripRow(1, 1))
 }
 
 // readersToken changes a row, and returns the token of a session that has only read it.

@@ -115,6 +115,10 @@ type connection struct {
 	basis *basis
 }
 
+// lockPatience is well under PostgreSQL's deadlock_timeout. A probe reads several of the set-up's tables, and must
+// give way to a restore that locks them all before that is failed for the deadlock.
+const lockPatience = "250ms"
+
 func connect(ctx context.Context, target postgres.Target, silence time.Duration) (*connection, error) {
 	target.Caller().Leave()
 	lifetime := strconv.FormatInt(silence.Milliseconds(), 10)
@@ -125,7 +129,7 @@ func connect(ctx context.Context, target postgres.Target, silence time.Duration)
 		Settings: map[string]string{
 			"idle_in_transaction_session_timeout": lifetime,
 			// A session that waits, for a lock or to write, is not idle but must not last either.
-			"lock_timeout":     lifetime,
+			"lock_timeout":     lockPatience,
 			"tcp_user_timeout": lifetime,
 			// A probe prints no row, and the catalog has to know the database's currency.
 			"lc_monetary": settings.Untouched,

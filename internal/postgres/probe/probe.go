@@ -145,8 +145,9 @@ func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample 
 	} else {
 		p.session.synchrony.reportLapse(&sample)
 	}
-	// A server that is starting, or changing its role, must be heard as soon as it can answer.
-	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && !reused && failure.SeverityUnlocalized == "ERROR" {
+	// A server that is starting, or changing its role, must be heard as soon as it can answer. So must one whose tables are locked.
+	const lockNotAvailable = "55P03"
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && !reused && failure.SeverityUnlocalized == "ERROR" && failure.Code != lockNotAvailable {
 		p.refusals.Fail(time.Now(), err)
 	} else if _, strange := errors.AsType[catalog.StrangeRole](err); strange {
 		p.refusals.Fail(time.Now(), err)
