@@ -123,10 +123,14 @@ func TestARoutingColumnIsRetypedHoweverTheCommandIsSent(t *testing.T) {
 func TestALongMigrationsTextIsReadOnce(t *testing.T) {
 	t.Parallel()
 	m := startWithSchema(t, specOf(2), tripsSQL+"; CREATE TABLE notes (id int)")
-	conn := pgtest.Connect(t, m.DSN)
-	run(t, conn, "BEGIN; SET track_functions = 'all'; CREATE EXTENSION IF NOT EXISTS plpgsql; ALTER TABLE trips ALTER id TYPE int;"+strings.Repeat("ALTER TABLE notes ALTER id TYPE int;", 30))
-	if calls := ask[int](t, conn, "SELECT max(calls) FROM pg_stat_xact_user_functions WHERE funcname IN ('statements', 'meant', 'mend')"); calls > 2 {
-		t.Errorf("one statement on a cached table cost %d calls of a function", calls)
+	const other = "ALTER TABLE notes ALTER id TYPE int;"
+	for _, aside := range []string{"CREATE EXTENSION IF NOT EXISTS plpgsql", "SAVEPOINT s;" + other + "ROLLBACK TO s", other + "RESET ALL; SET track_functions = 'all'"} {
+		conn := pgtest.Connect(t, m.DSN)
+		run(t, conn, "BEGIN; SET track_functions = 'all';"+aside+"; ALTER TABLE trips ALTER id TYPE int;"+strings.Repeat(other, 30))
+		if calls := ask[int](t, conn, "SELECT max(calls) FROM pg_stat_xact_user_functions WHERE funcname IN ('statements', 'meant', 'mend')"); calls > 2 {
+			t.Errorf("after %s, one statement on a cached table cost %d calls of a function", aside, calls)
+		}
+		run(t, conn, "ROLLBACK")
 	}
 }
 

@@ -40,19 +40,40 @@ EXCEPTION WHEN feature_not_supported OR insufficient_privilege OR undefined_tabl
 END
 $$;
 
+-- A session's currval of this counts its commands where a setting cannot, since no rollback undoes it.
+CREATE UNLOGGED SEQUENCE IF NOT EXISTS freshet.commands MINVALUE 0;
+
+-- Returns how often the session has called it with the same text, since it last did with another.
+CREATE OR REPLACE FUNCTION freshet.count_call(identity text) RETURNS integer
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  first bigint := (hashtext(identity COLLATE "C") & 0xFFFFFFFF) << 31;
+  next  bigint := first;
+BEGIN
+  BEGIN
+    next := CASE WHEN currval('freshet.commands') >> 31 = first >> 31 THEN currval('freshet.commands') + 1 ELSE first END;
+  EXCEPTION WHEN object_not_in_prerequisite_state THEN
+    NULL;
+  END;
+  RETURN setval('freshet.commands', next) - first;
+END
+$$;
+
 -- The statement that is about to run, or nothing if it names no cached table. A function's is in the context, and others are in the query.
--- That may have thousands, so it is split once, and the session counts the commands of each kind.
-CREATE OR REPLACE FUNCTION freshet.next_command(tag text, context text) RETURNS text
+-- That may have thousands, so it is split once, and the session counts the commands.
+CREATE OR REPLACE FUNCTION freshet.next_command(context text) RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET jit = off AS $$
 DECLARE
   nested   boolean := strpos(context, E'\n') > 0;
   source   text    := CASE WHEN nested THEN context ELSE current_query() END;
+  tags     text    := CASE WHEN nested THEN '\m' ELSE '^\s*' END || '(?:alter\s+(?:table|publication)|create\s+(?:or\s+replace\s+)?(?:constraint\s+)?trigger)\M';
   identity text    := concat(extract(epoch FROM statement_timestamp()), '/', hashtextextended(source COLLATE "C", 0));
-  list     text    := freshet.note_name('text ' || tag, context);
-  counter  text    := freshet.note_name('count ' || tag, context);
+  list     text    := freshet.note_name('text', context);
+  counter  text    := freshet.note_name('count', context);
   counted  text[]  := string_to_array(current_setting(counter, true), ' ');
   done     integer := 0;
   total    integer := 1;
+  undoes   boolean;
   sought   text;
   commands text;
 BEGIN
@@ -61,6 +82,7 @@ BEGIN
   ELSIF counted[1] = identity THEN
     done := counted[2];
     total := counted[3];
+    undoes := counted[4];
   ELSE
     sought := (SELECT concat('\W(?:freshet(?:_\w+)?|set\s+unlogged', string_agg('|' || regexp_replace(replace(relname, '"', '""'), '[][\\^$.|?*+(){}]', '\\\&', 'g'), ''), ')(?!\w)')
       FROM pg_class WHERE oid = ANY (freshet.cached_relations()));
@@ -68,18 +90,16 @@ BEGIN
       source := regexp_replace(regexp_replace(source, '^[^\n]*\n(?:[^"\n]{0,20}")?', ''), '"?\n[^\n]{0,12}PL/pgSQL.*', '');
     END IF;
     IF source COLLATE "C" ~* sought THEN
-      -- A rollback undoes the count. Any of the statements may then be next.
-      WITH split AS (
-        SELECT n, statement ~* ('\m' || replace(tag, ' ', '\s+(?:or\s+replace\s+)?(?:constraint\s+)?') || '\M') AS tagged,
-          bool_or(statement ~* '^\s*(?:rollback|abort)\M') OVER () AS uncountable,
-          CASE WHEN statement COLLATE "C" ~* sought THEN statement || ';' ELSE '' END AS kept
-        FROM freshet.statements(source) WITH ORDINALITY AS s(statement, n))
-      SELECT string_agg(kept, CASE WHEN uncountable THEN '' ELSE E'\x01' END ORDER BY n), greatest(1, count(*) FILTER (WHERE NOT uncountable))
-      INTO commands, total FROM split WHERE tagged;
+      SELECT string_agg(CASE WHEN statement COLLATE "C" ~* sought THEN statement || ';' ELSE '' END, E'\x01' ORDER BY n) FILTER (WHERE statement ~* tags),
+        greatest(1, count(*) FILTER (WHERE statement ~* tags)), bool_or(statement ~* '^\s*(?:rollback|abort|reset\s+all)\M')
+      INTO commands, total, undoes FROM freshet.statements(source) WITH ORDINALITY AS s(statement, n);
     END IF;
     PERFORM set_config(list, coalesce(commands, ''), false);
   END IF;
-  PERFORM set_config(counter, concat_ws(' ', identity, done + 1, total), false);
+  IF undoes AND NOT nested THEN
+    done := freshet.count_call(identity);
+  END IF;
+  PERFORM set_config(counter, concat_ws(' ', identity, done + 1, total, undoes), false);
   RETURN split_part(current_setting(list), E'\x01', done % total + 1);
 END
 $$;
@@ -207,7 +227,7 @@ BEGIN
   IF NOT freshet.is_followed() THEN
     RETURN;
   ELSIF tag <> 'DROP INDEX' THEN
-    command := freshet.next_command(tag, context);
+    command := freshet.next_command(context);
   END IF;
   BEGIN
     IF tag = 'DROP INDEX' THEN
