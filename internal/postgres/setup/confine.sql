@@ -77,8 +77,12 @@ END
 $$;
 
 -- Whether a partition brings only rows that this session could have inserted as a mover.
-CREATE OR REPLACE FUNCTION freshet.is_copy(k freshet.keys, part regclass) RETURNS boolean LANGUAGE sql
+CREATE OR REPLACE FUNCTION freshet.is_copy(k freshet.keys, part regclass) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
   RETURN CASE WHEN freshet.is_mover() AND freshet.route_expression(part) = '' THEN freshet.has_no_strays(k, part, ~freshet.owned_buckets()) ELSE false END;
+END
+$$;
 
 -- Brings the triggers up to date, in a migration's transaction. It reads what has just got them, as for a constraint.
 CREATE OR REPLACE FUNCTION freshet.mend(among oid[], at_once boolean) RETURNS void

@@ -1,0 +1,34 @@
+package setup_test
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/postgres/setup"
+)
+
+func TestTheSetUpFinishesTheRestoreOfAnEarlierFormat(t *testing.T) {
+	t.Parallel()
+	earlier, err := os.ReadFile("testdata/format4.sql")
+	shardtest.Must(t, err)
+	m, script := pgtest.Start(t, pgtest.Options{}).Primary(), setup.SQL(specOf(2), 0, pgshard.TierRole)
+	pgtest.Exec(t, m, partitioned+"; INSERT INTO trips VALUES (2, 'dumped');"+string(earlier))
+	psql := installation(t).Command("psql", "-Xq", m.DSN)
+	psql.Stdin = bytes.NewReader(dump(t, m, "--clean", "--if-exists"))
+	pgtest.Exec(t, m, script+"UPDATE trips SET status = 'later'")
+	release(t, m, "{0}")
+
+	shardtest.Must(t, psql.Run())
+	pgtest.Exec(t, m, script)
+	expect(t, m, owned, "0@1 2@1 4@1 6@1")
+	expect(t, m, "SELECT (epoch, format, status) FROM freshet.shard, trips", "(2,5,dumped)") // The set-up has split the buckets.
+	expect(t, m, isConfined+", freshet.seal() <> 0", "(t,t)")
+	expect(t, m, listedPartitions, "early")
+	expect(t, m, "SELECT count(*) FROM pg_constraint WHERE connamespace = 'freshet'::regnamespace AND conname ~ '^(shard|tables|badge|ownership|released|confirmed|copies)_pkey'", "7")
+	pgtest.Exec(t, m, "INSERT INTO trips VALUES (0)")
+	release(t, m, "{0}")
+}
