@@ -72,4 +72,4 @@ The schema drill used to disable the trigger in half of its rounds. That would n
 
 ## Test
 `TestABriefRowFilterHidesNoWriteFromASetUpWithoutTheEventTrigger` and `TestABriefRowFilterHidesNoWriteOnceTheEventTriggerIsTurnedOff` fail without their fixes, as does `TestARowFilterHidesNoWriteOfATransactionThatOutlastsTheDisabling`.
-So do `TestABriefRowFilterHidesNoWriteOfASessionThatSkipsEventTriggers`, `TestABriefChangeToBothPublicationsHidesNoWrite` and `TestAStreamTakesUpAPublicationThatIsNewerThanItself`.
+So do `TestABriefRowFilterHidesNoWriteOfASessionThatSkipsEventTriggers`, `TestOnlyAPartitionThatIsListedLateHasOldWriters` and `TestAStreamTakesUpAPublicationThatIsNewerThanItself`. `TestABriefChangeToBothPublicationsHidesNoWrite` alters the second publication too.

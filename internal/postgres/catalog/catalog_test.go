@@ -185,6 +185,24 @@ func TestAChangeOutdatesOnlyTheEntriesThatItCanMakeWrong(t *testing.T) {
 	}
 }
 
+// Probes wait for a table's open writers when its Version.Publication changes.
+func TestOnlyAPartitionThatIsListedLateHasOldWriters(t *testing.T) {
+	t.Parallel()
+	primary, spec := pgtest.Start(t, pgtest.Options{}).Primary(), specOf()
+	install(t, primary, richSQL, spec)
+	conn := connect(t, primary)
+	for change, want := range map[string]bool{
+		"DO $$ BEGIN CREATE TABLE top PARTITION OF t DEFAULT; EXCEPTION WHEN duplicate_table THEN END $$": false,
+		"ALTER PUBLICATION freshet_partitions DROP TABLE low":                                             true,
+	} {
+		before := load(t, conn, spec).Tables[0]
+		pgtest.Exec(t, primary, change)
+		if after := load(t, conn, spec).Tables[0]; after.Problem != "" || (after.Version.Publication != before.Version.Publication) != want {
+			t.Errorf("%s: want a new mark: %t; problem: %q", change, want, after.Problem)
+		}
+	}
+}
+
 func TestRoutineWorkLeavesTheFingerprintAloneOnEveryMember(t *testing.T) {
 	t.Parallel()
 	shard, spec := pgtest.Start(t, pgtest.Options{Replicas: 1}), specOf("status", "notes")
