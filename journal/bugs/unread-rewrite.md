@@ -15,6 +15,7 @@ After `SET EXPRESSION` and `DROP EXPRESSION` on a generated routing column, or `
   Three cases are still believed: a shard that owns no bucket, a set-up that finds rows in released buckets, and a partition with no row in the shard's buckets, all of which the mover could as well have inserted.
 
 To go by the table's file would have had it read after each `VACUUM FULL`, and would miss a virtual column.
+The first query for the expression was a join, which made a set-up of 2,000 partitions take 33 s instead of 2.
 
 ## Cost
 `DROP EXPRESSION` on a routing column reads the table too. If a mover retypes a routing column, or adds a table, beside a move's rows, that table's absent keys are refused until `freshet.confine()` after the move.

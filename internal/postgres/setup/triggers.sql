@@ -238,11 +238,13 @@ $$;
 -- The oid of the expression that generates the column which a table's triggers test, or nothing. A new one changes rows with no write.
 CREATE OR REPLACE FUNCTION freshet.route_expression(part oid) RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  trigger oid      := (SELECT oid FROM pg_trigger WHERE tgrelid = part AND tgname = 'freshet_insert');
+  -- With more conditions, the planner may read all of pg_depend for each partition.
+  tested  smallint := (SELECT max(refobjsubid) FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = trigger);
 BEGIN
-  RETURN (SELECT concat(min(e.oid)) FROM pg_trigger t
-    JOIN pg_depend ON classid = 'pg_trigger'::regclass AND objid = t.oid AND refclassid = 'pg_class'::regclass AND refobjid = tgrelid
-    JOIN pg_attribute ON (attrelid, attnum) = (tgrelid, refobjsubid) JOIN pg_attrdef e ON (adrelid, adnum) = (attrelid, attnum)
-    WHERE tgrelid = part AND tgname = 'freshet_insert' AND attgenerated <> '');
+  RETURN concat((SELECT oid FROM pg_attrdef WHERE adrelid = part AND adnum = tested
+    AND (SELECT attgenerated <> '' FROM pg_attribute WHERE attrelid = part AND attnum = tested)));
 END
 $$;
 
