@@ -66,6 +66,7 @@ That one was then built, as `freshet_partitions`. Nodes refuse a table with a pa
 | Before PostgreSQL 18, a stream may not name a publication that does not exist yet | A stream names it only if it is there, and ends once a table needs it. So the upgrade refills a shard with a partitioned table. |
 | `SET UNLOGGED` fails on a listed partition | The event trigger takes it out first. |
 
+Beside 2,000 partitions, in one run each on a busy machine, the set-up went from 2.3 to 3.8 s, and a new partition from 0.17 to 0.29 s.
 To publish everything as the parent's would have been one line, but would end in-place updates for all partitioned tables.
 
 The schema drill used to disable the trigger in half of its rounds. That would now empty the partitioned tables just before each change, and so hide a wrong entry. It has the trigger's function only list partitions instead.

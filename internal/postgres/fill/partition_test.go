@@ -81,6 +81,7 @@ func TestARowThatLeftTheDefaultPartitionIsNotAbsent(t *testing.T) {
 			mover := pgtest.Connect(t, f.Primary().DSN).PgConn()
 			shardtest.Must(t, mover.Exec(t.Context(), "BEGIN;"+fmt.Sprintf(move, c.parent)).Close())
 			if c.newer {
+				shardtest.Must(t, mover.Exec(t.Context(), "SET CONSTRAINTS ALL IMMEDIATE").Close()) // which lists the partition, as the commit would
 				moved, err := catalog.Load(t.Context(), mover, f.spec)
 				shardtest.Must(t, err)
 				f.table = moved.Tables[0]
