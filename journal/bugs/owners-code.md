@@ -11,6 +11,8 @@ PostgreSQL evaluates the condition as whoever plans the query. The fix of [F136]
 
 ## Fix
 A read is refused if its plan could run code whose owner lacks the reader's rights. One function decides that from `pg_depend`. It covers indexes, statistics, partition keys and implicit casts, also through operators, domains and other functions.
+The first version missed two ways that leave no dependency, which a test then showed: `||` on an enum runs its owner's cast to text, and `satisfies_hash_partition` runs another table's partition key.
+It also counted a cast from a column's enum to a stranger's type, with which any role could have stopped a table's misses.
 
 - A batch of fills locks the table and calls it first. It is marked immutable there, so a prepared statement calls it only after the table or a partition has changed. It also refuses a view that has taken the table's name.
 - Every direct read in a move calls it. That closed a worse hole: a superuser read its own table directly, even if an index there used another role's function.

@@ -35,6 +35,11 @@ func TestAFillRunsNoCodeOfTheTablesOwner(t *testing.T) {
 			for _, c := range []struct{ change, refusal, undo string }{
 				{trappedIndex, "role app could run code", "DROP INDEX trapped"},
 				{"CREATE STATISTICS trapped ON (id + trap()) FROM part", "role app could run code", "DROP STATISTICS trapped"},
+				{`CREATE TABLE aside (id int) PARTITION BY HASH ((id + trap()));
+					CREATE INDEX trapped ON part (id) WHERE satisfies_hash_partition('aside'::regclass, 1, 0, 1)`, "role app could run code", "DROP TABLE aside CASCADE"},
+				{`CREATE TYPE city AS ENUM ('oslo'); CREATE FUNCTION spell(city) RETURNS text LANGUAGE sql IMMUTABLE RETURN trap()::text;
+					CREATE CAST (city AS text) WITH FUNCTION spell; CREATE STATISTICS trapped ON (id::text || 'oslo'::city) FROM part`,
+					"role app could run code", "DROP TYPE city CASCADE"},
 				{"ALTER TABLE t RENAME TO old; CREATE VIEW t AS SELECT id FROM old WHERE trap() = 0", "no longer a table", "DROP VIEW t; ALTER TABLE old RENAME TO t"},
 			} {
 				for range fill.SettleAfter + 1 {

@@ -1,6 +1,19 @@
 -- Nodes and movers read a table with their own rights, which a replica cannot change. To plan a read evaluates the expressions
 -- of the table's indexes and statistics. So those may use only code whose owner would gain nothing by being the reader.
 
+-- The indexes and statistics that can reach code on which they do not depend. A function that takes any type looks up the casts
+-- of the given one as it runs, and satisfies_hash_partition evaluates the key of any table.
+CREATE OR REPLACE FUNCTION freshet.late_binders(cast_type oid) RETURNS TABLE (class oid, id oid)
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  WITH RECURSIVE alike(type) AS (SELECT cast_type UNION SELECT oid FROM alike JOIN pg_type ON typbasetype = type)
+  SELECT DISTINCT class, id FROM (
+    SELECT 'pg_class'::regclass::oid, indexrelid, concat(indexprs, indpred) FROM pg_index
+    UNION ALL SELECT tableoid, oid, stxexprs::text FROM pg_statistic_ext) AS found(class, id, tree),
+    regexp_matches(tree, 'funcid ([0-9]+)', 'g') called JOIN pg_proc p ON p.oid = called[1]::oid JOIN pg_language l ON l.oid = prolang
+  WHERE proname = 'satisfies_hash_partition' OR lanname NOT IN ('internal', 'c') AND EXISTS (SELECT FROM pg_type WHERE oid = ANY (proargtypes) AND typtype = 'p')
+    AND EXISTS (SELECT FROM alike WHERE tree ~* format('type(id)? %s ', type))
+$$;
+
 -- Fails if a role's read of a table could run other code. The schema's owner is trusted, since every reader calls its functions anyway.
 -- The search starts from the code, and so does not grow with the partitions. An invalid index counts, since REINDEX fires no event trigger.
 CREATE OR REPLACE FUNCTION freshet.refuse_foreign_code(relation regclass, reader name) RETURNS void
@@ -15,7 +28,8 @@ BEGIN
       AND NOT EXISTS (SELECT FROM pg_index, LATERAL (SELECT FROM pg_depend WHERE (classid, objid) = ('pg_class'::regclass, indexrelid)
         AND refclassid NOT IN ('pg_class'::regclass, 'pg_constraint'::regclass) OFFSET 0) used WHERE indrelid = relation)
       AND NOT EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = relation)
-      AND NOT EXISTS (SELECT FROM pg_cast WHERE castsource >= 16384 AND castcontext = 'i' AND castfunc <> 0) THEN
+      AND NOT EXISTS (SELECT FROM pg_cast WHERE oid >= 16384 AND castfunc >= 16384)
+      AND NOT EXISTS (SELECT FROM pg_partitioned_table WHERE partexprs IS NOT NULL) THEN
     RETURN;
   END IF;
   WITH RECURSIVE code(class, id, owner) AS (
@@ -30,8 +44,13 @@ BEGIN
       UNION ALL
       SELECT 'pg_type'::regclass::oid, contypid FROM pg_constraint WHERE (tableoid, oid) = (user_class, user_id) AND contypid <> 0
       UNION ALL
+      SELECT * FROM freshet.late_binders(NULL) WHERE user_class = 'pg_class'::regclass AND EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = user_id)
+      UNION ALL
+      -- Any role can make a cast to a type of its own, but no read applies that.
+      SELECT binder.* FROM pg_cast, freshet.late_binders(castsource) binder WHERE (tableoid, oid) = (user_class, user_id) AND casttarget < 16384
+      UNION ALL
       -- A query applies such a cast by itself, to a column that has just been given the type.
-      SELECT 'pg_attribute'::regclass::oid, castsource FROM pg_cast WHERE (tableoid, oid) = (user_class, user_id) AND castcontext = 'i' AND castsource >= 16384
+      SELECT 'pg_attribute'::regclass::oid, castsource FROM pg_cast WHERE (tableoid, oid) = (user_class, user_id) AND castcontext = 'i' AND castsource >= 16384 AND casttarget < 16384
       UNION ALL
       SELECT CASE WHEN objsubid = 0 THEN user_class ELSE classid END, objid FROM pg_depend
       WHERE user_class = 'pg_attribute'::regclass AND (refclassid, refobjid) = ('pg_type'::regclass, user_id)) next)

@@ -57,3 +57,12 @@ func TestAnUpgradeStopsRatherThanEndATablesReads(t *testing.T) {
 	expectError(t, m, presentSetUp(), couldRunCode)
 	pgtest.Exec(t, m, "ALTER FUNCTION note OWNER TO CURRENT_USER;"+presentSetUp())
 }
+
+func TestAStrangersCodeStopsNoRead(t *testing.T) {
+	t.Parallel()
+	m := startWithSchema(t, specOf(1), tripsSQL+"; CREATE TYPE city AS ENUM ('oslo'); ALTER TABLE trips ADD city city; CREATE INDEX ON trips ((id || status))")
+	pgtest.Exec(t, m, ownersCode+`CREATE TYPE own AS ENUM ('a'); CREATE TABLE aside (id int) PARTITION BY HASH ((id + note()));
+		CREATE FUNCTION own(city) RETURNS own LANGUAGE sql RETURN 'a'::own; CREATE CAST (city AS own) WITH FUNCTION own AS IMPLICIT;
+		CREATE FUNCTION spell(own) RETURNS text LANGUAGE sql RETURN ''; CREATE CAST (own AS text) WITH FUNCTION spell AS IMPLICIT`)
+	pgtest.Exec(t, m, "SET ROLE freshet; SELECT freshet.require_readable('trips')")
+}
