@@ -14,7 +14,8 @@ A read is refused if its plan could run code whose owner lacks the reader's righ
 The first version missed two ways that leave no dependency, which a test then showed: `||` on an enum runs its owner's cast to text, and `satisfies_hash_partition` runs another table's partition key.
 It also counted a cast from a column's enum to a stranger's type, with which any role could have stopped a table's misses.
 
-- A batch of fills locks the table and calls it first. It is marked immutable there, so a prepared statement calls it only after the table or a partition has changed. It also refuses a view that has taken the table's name.
+- A batch of fills calls it first. It is marked immutable there, so a prepared statement calls it only after the table or a partition has changed. It also refuses a view that has taken the table's name, as does `restrict_nonsystem_relation_kind`.
+  At first that statement also locked the table, by a subquery that never ran. The audits of the origin limit count statements that select from it, and so saw each fill twice. The lock closed only one way into the race below, and was dropped.
 - Every direct read in a move calls it. That closed a worse hole: a superuser read its own table directly, even if an index there used another role's function.
 - The event trigger fails a migration that adds such code, which would otherwise stop the table's misses unannounced.
 - Fills and moves turn `constraint_exclusion` off, under which the planner ran a partition's checks.

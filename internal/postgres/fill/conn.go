@@ -34,7 +34,9 @@ var fillSettings = settings.With(map[string]string{
 	"row_security": "off",
 	// The planner would evaluate a partition's checks, which are its owner's code.
 	"constraint_exclusion": "off",
-	"statement_timeout":    "900ms",
+	// So is a view that takes the table's name during a batch.
+	settings.BarredKinds: "view, foreign-table",
+	"statement_timeout":  "900ms",
 	// Other tables' fills wait meanwhile. The keeper tries again, with one key at a time.
 	"lock_timeout": "5ms",
 	// Nothing else ends a wait for the rest of a batch while the peer, which may be a pooler, is alive.

@@ -17,14 +17,13 @@ const hasCheckSQL = "EXISTS (SELECT FROM pg_catalog.pg_proc WHERE proname OPERAT
 const checkInterval = time.Second
 
 // readableSQL is a condition for a batch's first statement. It fails the batch if the lookups would run code that is not to have this role's rights.
-// It locks the table first, and plans no read of it. A prepared statement checks again only once the table or a partition has changed.
+// A prepared statement checks again only once the table or a partition has changed.
 func (l *lookup) readableSQL(pooled bool) string {
 	var parts []uint32
 	if !pooled {
-		parts = slices.Concat(unpackOIDs(l.plan.Parents), l.leaves)
+		parts = slices.Concat([]uint32{l.plan.OID}, unpackOIDs(l.plan.Parents), l.leaves)
 	}
-	return fmt.Sprintf("(true OR EXISTS (SELECT FROM ONLY %s)) AND freshet.readable(%s, %s)",
-		l.plan.Relation, sqltext.Literal(l.plan.Relation.String()), relationsSQL(parts))
+	return fmt.Sprintf("freshet.readable(%s, %s, %s)", sqltext.Literal(l.plan.Schema), sqltext.Literal(l.plan.Name), relationsSQL(parts))
 }
 
 // lookForCheck has the lookups compiled anew once a set-up has brought freshet.readable.

@@ -32,6 +32,9 @@ const Begin = "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY"
 // transactionTimeout is missing from PostgreSQL 16.
 const transactionTimeout = "transaction_timeout"
 
+// BarredKinds names the kinds of relation that no query may read. It is missing before PostgreSQL 16.4.
+const BarredKinds = "restrict_nonsystem_relation_kind"
+
 // Set has values by their settings' names.
 type Set map[string]string
 
@@ -87,6 +90,9 @@ func (s Set) SQL(local bool) string {
 	return s.selectEach(func(name string) string {
 		set := func(value string) string {
 			return fmt.Sprintf("pg_catalog.set_config('%s', %s, %t)", name, sqltext.Literal(value), local)
+		}
+		if name == BarredKinds {
+			return fmt.Sprintf("CASE WHEN pg_catalog.current_setting('%s', true) IS NOT NULL THEN %s END", name, set(s[name]))
 		}
 		if name != transactionTimeout {
 			return set(s[name])

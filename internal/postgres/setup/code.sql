@@ -77,11 +77,11 @@ BEGIN
 END
 $$;
 
--- A fill's call of that. The planner makes it, and does so again only once the table or one of the given parts has changed.
-CREATE OR REPLACE FUNCTION freshet.readable(relation regclass, parts regclass[]) RETURNS boolean
+-- A fill's call of that. The planner makes it, and does so again only once one of the given parts has changed.
+CREATE OR REPLACE FUNCTION freshet.readable(schema text, name text, parts regclass[]) RETURNS boolean
 LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM freshet.require_readable(relation);
+  PERFORM freshet.require_readable(format('%I.%I', schema, name)::regclass);
   RETURN true;
 END
 $$;
