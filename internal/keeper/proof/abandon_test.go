@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
@@ -70,5 +71,31 @@ func TestAnAnswerFromBeforeAMarkNamesNobody(t *testing.T) {
 	s.probe(a)
 	if next, _ := s.NextRecord(s.now, nil); next.Server != s.servers[a] {
 		t.Errorf("it still answers as promoted, but %s is named", next.Server)
+	}
+}
+
+func TestNothingOfARestoredLogIsSecureForLyingBeforeAnOldFork(t *testing.T) {
+	s := newStreaming(t, config.AcksQuorum, namedA, oldB)
+	backup := s.samples
+	for i := range s.samples {
+		s.move(i, 500)
+	}
+	s.connect(origin.Standby{PID: 1, Name: "a", Flushed: 500}, origin.Standby{PID: 2, Name: "b", Flushed: 500})
+	s.proves(500, p, a, b)
+	s.promote(a, 500)
+	s.probe(a, b)
+
+	s.samples = backup
+	for i := range s.samples {
+		s.samples[i].Started += 10
+	}
+	s.move(p, 200)
+	s.announce(p)
+	s.rounds(p, a, b)
+	if history, secure := s.Leadership.History(), s.Durability.Secure(); history.Timeline != 1 || secure > 100 {
+		t.Errorf("timeline %d is secure through %v, though the replicas hold 100", history.Timeline, secure)
+	}
+	if owed := s.Durability.acknowledged; owed > 200 {
+		t.Errorf("the log ends at 200, but each proof must cover %v", owed)
 	}
 }

@@ -29,13 +29,16 @@ func (l *Ledger) learnHistory(now clock.Instant, seen wal.History) {
 }
 
 func (l *Ledger) setHistory(now clock.Instant, history wal.History) {
+	// Any other log may be a restored one, which ends short of the fork and then grows other records.
+	var shared wal.LSN
 	if history.Descends(l.Leadership.history) {
+		shared = history.Shared(l.Leadership.history)
 		l.Continuity.watchedSince = cmp.Or(l.Continuity.watchedSince, l.Continuity.primarySince)
 	} else if l.Leadership.history.System != 0 {
 		l.Continuity.watchedSince = 0
 		l.Continuity.forgetReplicas()
 	}
-	l.forgetPositions(history.Shared(l.Leadership.history))
+	l.forgetPositions(shared)
 	l.Continuity.lastHeld = cmp.Or(l.Continuity.incarnation.Held, l.Continuity.lastHeld)
 	l.Leadership.history, l.Leadership.historyAt, l.Continuity.incarnation, l.Continuity.primarySince = history, now, protocol.Incarnation{}, 0
 }
