@@ -122,9 +122,6 @@ func (c *conn) runTogether(l *lookup, jobs []job) error {
 	fills := make([]origin.Fill, len(sent))
 	var kept room.Room
 	b, err := c.exchange(l, parameters, fills, &kept)
-	for _, fill := range fills {
-		room.Follow(fill.Row)
-	}
 	kept.Release()
 	var astray error
 	for i, j := range sent {
@@ -290,6 +287,7 @@ func (r *results) take(message pgproto3.BackendMessage) {
 			r.takeBounds(message.Values)
 		} else if !r.decided() {
 			r.fills[r.index] = r.takeRow(message.Values)
+			room.Follow(r.fills[r.index].Row)
 		}
 		r.hasRow = true
 	case *unreadRow:
@@ -302,6 +300,7 @@ func (r *results) take(message pgproto3.BackendMessage) {
 			r.fills[r.index] = failed(r.lookup.errNoResult)
 		} else if r.inLookup() && r.lookup.plan.ReadsAsList() {
 			r.fills[r.index] = r.list.end(r.fills[r.index], r.kept)
+			room.Follow(r.fills[r.index].Row)
 		}
 		r.index, r.misfit, r.hasRow = r.index+1, errReply, false
 		r.counting = r.index > 0 && r.inLookup() && r.lookup.countsEachKey()

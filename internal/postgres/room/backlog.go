@@ -11,7 +11,7 @@ import (
 const (
 	// largeBytes is the size up to which the origin limit bounds that well enough.
 	largeBytes   = 64 << 10
-	backlogBytes = 32 << 20
+	backlogBytes = 24 << 20
 )
 
 var (
