@@ -76,6 +76,8 @@ type agent struct {
 	harmless map[int64]int
 	// joined is the opposite of aliveRecord.Starting.
 	joined bool
+	// founder says that this process found etcd empty, and began the records.
+	founder bool
 	// silent says that the log last had etcd as not answering.
 	silent bool
 }

@@ -186,7 +186,9 @@ func (a *agent) found(ctx context.Context) error {
 		}
 		ops = append(ops, clientv3.OpPut(a.prefix+youngKey, string(put(youngKey, true).value), clientv3.WithLease(youth.ID)))
 	}
-	return a.transact(ctx, conditions, ops)
+	err := a.transact(ctx, conditions, ops)
+	a.founder = fresh && err == nil
+	return err
 }
 
 // putBack gives etcd what it lacks of the records that this node has kept.

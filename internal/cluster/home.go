@@ -131,7 +131,8 @@ func (a *agent) amendHome(ctx context.Context, plan func(*records) (home, bool))
 func (a *agent) beginHome(ctx context.Context) error {
 	return a.amendHome(ctx, func(r *records) (home, bool) {
 		k := a.state.kept
-		return k.nextHome(), r.home.ID == "" && r.edition.Founded != k.edition.Founded && k.outranks(r)
+		unrelated := len(r.home.Former) == 0 && len(r.home.Awaited) == 0 && !slices.Contains(k.homes, r.home.ID)
+		return k.nextHome(), unrelated && r.edition.Founded != k.edition.Founded && k.outranks(r)
 	})
 }
 

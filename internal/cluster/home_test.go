@@ -192,6 +192,25 @@ func TestANodeThatStartsOnACopyOfEtcdSharesNoHomeWithTheOriginal(t *testing.T) {
 	}
 }
 
+func TestACopyFromAClustersFirstSecondsSharesNoHomeWithTheOriginal(t *testing.T) {
+	for name, named := range map[string]bool{"with a record": true, "before any record": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			b := w.join("b")
+			if named {
+				w.awaitNaming(b, "x")
+			}
+			w.startEtcd()
+			w.copyFrom(b)
+			_, err := w.client.Delete(t.Context(), "/freshet/"+tripwireKey) // A slow machine has had the time to set one.
+			must(t, err)
+			if a := w.join("a"); slices.Contains(a.Homes().IDs, b.Homes().IDs[0]) || a.View().Records[0].Believed() {
+				t.Errorf("the copy has the homes %q, and the record %+v", a.Homes().IDs, a.View().Records[0])
+			}
+		})
+	}
+}
+
 func TestANodeWhoseAddressLeadsToACopyOfEtcdAwaitsTheOthers(t *testing.T) {
 	w, a, b, way := aboutToMove(t)
 	w.copyFrom(b)

@@ -6,9 +6,12 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/placement"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
@@ -174,13 +177,15 @@ func (a *agent) checkTripwire(ctx context.Context, alone bool) error {
 	var found tripwire
 	var needed bool
 	a.state.read(func(r *records) { found, needed = r.tripwire, r.watchedOver() || len(r.primaries) > 0 })
-	// A cluster has no tripwire for its first seconds, in which its nodes are starting.
-	if !needed || found == (tripwire{}) && !alone {
-		return nil
-	}
 	unbroken, err := a.unbroken(ctx, found)
 	if unbroken || err != nil {
 		return err
+	}
+	// A cluster has no tripwire for its first seconds, in which its nodes are starting. Nor has a copy from that time.
+	if (!needed || found == tripwire{}) && (a.founder || a.inUse(ctx)) {
+		return nil
+	} else if !needed {
+		return a.renameHome(ctx)
 	}
 	if !alone {
 		var renamed int64
@@ -203,6 +208,26 @@ func (a *agent) checkTripwire(ctx context.Context, alone bool) error {
 		return err
 	}
 	return a.renameHome(ctx)
+}
+
+// inUse reports whether another node renews its lease in this very etcd. That it answers, or has a liveness key, is true of a copy too.
+func (a *agent) inUse(ctx context.Context) bool {
+	var others []placement.NodeID
+	a.state.read(func(r *records) { others = slices.Collect(maps.Keys(r.alive)) })
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var watching sync.WaitGroup
+	var renewed atomic.Bool
+	for _, id := range others {
+		watching.Go(func() {
+			if id != a.cluster.self && a.renews(ctx, id) {
+				renewed.Store(true)
+				cancel()
+			}
+		})
+	}
+	watching.Wait()
+	return renewed.Load()
 }
 
 func (a *agent) doubtRecords(ctx context.Context) error {
