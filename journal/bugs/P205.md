@@ -16,7 +16,16 @@ The start times of sender and receiver were considered, and not used: a receiver
 
 ## Cost
 Under a set-up that lacks the function, or whose role lacks `pg_read_all_stats`, a shard with an unlisted standby needs its primary.
-Behind an unlisted relay, a commit that the clone alone acknowledges after the primary's very last answer is still missed.
+
+## What is left
+Behind an unlisted relay, a commit that the clone alone acknowledges after the primary's very last answer is missed. While the primary answers, [none is](P201.md).
+To match the receiver's host with a member's would show the relay, but not end this, since a clone may also connect after that answer:
+
+1. The primary dies. The replicas answer, and a quorum's reads must go on.
+2. The primary is cut off from the keepers and the replicas. A clone connects, and acknowledges a commit.
+
+The keepers get the same answers in both, and to refuse would take from `acks: quorum` all that it gives. So the manual assumes that the declaration stays true while no keeper reaches the primary.
 
 ## Test
 `TestAQuorumEndsAtTheFirstSightOfWhatMayAcknowledgeInAMembersPlace` and `TestProofsCoverWhatAMembersLookalikeHasAcknowledged` failed before. `TestAReplicaTellsTheNameByWhichItHasConnected` holds the probe's part.
+`TestACommitThatACloneAcknowledgesOutOfTheKeepersReachIsCovered` shows what is left.

@@ -64,7 +64,14 @@ func (l *Ledger) proveByQuorum(needed int) (Proof, string) {
 	// Any that were asked since will do. Those with the least log leave out commits that still wait for a replica.
 	witnesses = slices.DeleteFunc(witnesses, func(m *Member) bool { return m.Sent < at })
 	slices.SortFunc(witnesses, func(a, b *Member) int { return cmp.Compare(a.Held, b.Held) })
-	return Proof{At: at, Through: max(witnesses[needed-1].Held, l.Durability.acknowledged)}, ""
+	through := max(witnesses[needed-1].Held, l.Durability.acknowledged)
+	// One that the primary shows waits no more. No probe can tell whether it had a member's word, another server's, or none.
+	for _, m := range witnesses {
+		if m.Primary {
+			through = max(through, min(m.Held, m.committed))
+		}
+	}
+	return Proof{At: at, Through: through}, ""
 }
 
 // AdriftProblem explains Adrift to the operator.

@@ -1,9 +1,11 @@
 package proof
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -117,4 +119,26 @@ func TestAFailoverIsNotExcusedThatLacksWhatWasConfirmedInTheSuccessorsName(t *te
 	if s.probe(a, b); s.Leadership.Overrun() != (wal.Position{Timeline: 1, LSN: 101}) {
 		t.Errorf("the overrun is %v", s.Leadership.Overrun())
 	}
+}
+
+// A sender may have come and gone between two probes, or the session may have begun under a weak setting that has since been reset.
+func TestProofsCoverEveryCommitThatThePrimaryShows(t *testing.T) {
+	t.Parallel()
+	s := newStreaming(t, config.AcksQuorum, namedA, oldB)
+	s.move(p, 150)
+	s.proves(100, a, b, p)
+	s.commit(p, 150)
+	s.proves(150, a, b, p)
+}
+
+func TestACommitThatACloneAcknowledgesOutOfTheKeepersReachIsCovered(t *testing.T) {
+	t.Parallel()
+	s := newStreaming(t, config.AcksQuorum, namedA, oldB)
+	s.commit(p, 150)
+	s.samples[p].Standbys = []origin.Standby{namedA, {PID: oldB.PID, Name: "b", Flushed: 150}}
+	var broken error
+	if s.probe(a, b); s.Newest().At == s.now && s.Newest().Through < 150 {
+		broken = errors.New("the replicas prove a position before the commit")
+	}
+	knownbug.Assumed(t, "P205", broken)
 }
