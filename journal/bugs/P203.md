@@ -1,4 +1,4 @@
-# P203: With its only synchronous replica down, a shard serves no miss (open)
+# P203: With its only synchronous replica down, a shard serves no miss (open without scouts)
 
 ## Found by
 An independent tester (a model), on real processes.
@@ -8,9 +8,20 @@ Under `acks: primary`, every miss was refused with "no member is safe to stream 
 
 ## Cause
 `Guard.confirm` releases a primary's fill only once `Continuity.Received` has reached the end of its log. While the primary has a list of standbys, only a replica moves that position.
+No member could be picked for the fill either, since none had shown as much log as the proofs name.
 
-## What was tried
-No change yet. To release such fills at once would serve a commit whose wait was cancelled, which the replica's promotion could take back. A fill could instead be released if its row's writer had ended before the replica's last position, which `guard/ended.go` can tell for rows but not for absences or lists.
+## Fix
+A scout on the primary already kept the hits going. It now speaks for fills too: if it finds no change to the key past what a member shows, that member's row is the row at the end of the log.
+The primary's row is released if the key has not changed past what a replica has. A stream that ends leaves its last transactions' ids, so that the primary can still be seen to show them.
+
+To release all fills at once was rejected: it would serve a commit whose wait was cancelled, which the replica's promotion could take back.
+
+## What is left
+Without scouts, reads are refused. The primary's stream could name the keys, but a new one cannot start while a commit waits, and the one keeper of a lone node has the replica's.
+To take what the primary shows for all that is acknowledged is not enough either: the replica may have shown a session a commit that still waits.
+
+## Cost
+Such a row's token names log that only the primary has. Under `acks: primary`, a failover that discards that log gives the reader `LOST`.
 
 ## Test
-`TestMissesGoOnWhileTheOnlySynchronousReplicaIsDown`, which is expected to fail.
+`TestMissesGoOnWhileTheOnlySynchronousReplicaIsDown` and, in the simulator, `TestMissesGoOnWhileNoReplicaReceivesTheLog` failed before. `TestWithoutScoutsReadsGoOnWhileTheOnlySynchronousReplicaIsDown` is expected to fail.

@@ -1,19 +1,37 @@
 package e2e
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
-func TestMissesGoOnWhileTheOnlySynchronousReplicaIsDown(t *testing.T) {
-	t.Parallel()
-	c := prepare(t, layout{store: pgtest.Options{Replicas: 1}})
-	s := c.sealed(3)
-	c.awaitFresh()
+// loseOnlyReplica leaves a commit of trip 1 waiting for it.
+func loseOnlyReplica(t *testing.T, nodes int, store pgtest.Options) *tier {
+	c := prepare(t, layout{store: store})
+	s := c.sealed(nodes)
+	c.warm("trips:1")
 	s.Members[1].Kill()
 	pgtest.Connect(t, s.Primary().DSN).PgConn().Exec(t.Context(), "UPDATE trips SET rev = 1 WHERE id = 1")
 	s.await(s.Primary(), "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep')")
+	return c
+}
+
+func TestMissesGoOnWhileTheOnlySynchronousReplicaIsDown(t *testing.T) {
+	variants(t, map[string]int{"one node": 1, "three nodes": 3}, func(t *testing.T, nodes int) {
+		c := loseOnlyReplica(t, nodes, pgtest.Options{Replicas: 1})
+		c.follows("trips:2", tripRow(2, 0))
+		if row, err := c.client.GetStrict(t.Context(), "trips:1"); !errors.Is(err, freshet.ErrRefused) && string(row) != tripRow(1, 0) {
+			t.Errorf("the row of the waiting commit is %s (%v)", row, err)
+		}
+	})
+}
+
+func TestWithoutScoutsReadsGoOnWhileTheOnlySynchronousReplicaIsDown(t *testing.T) {
+	t.Parallel()
+	c := loseOnlyReplica(t, 3, pgtest.Options{Replicas: 1, NoScouts: true})
 	knownbug.Expect(t, "P203", knownbug.ByChance(c.firstRefusal("trips:2", tripRow(2, 0))))
 }

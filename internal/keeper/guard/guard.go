@@ -51,6 +51,7 @@ type Stream interface {
 
 	Facts() protocol.Facts
 	Shown(member int, table string) wal.LSN
+	ShownOfKey(member int, key string, shown wal.LSN) (wal.LSN, proof.Proof)
 	Reached(lsn wal.LSN) proof.Proof
 	RecordEnd(upper wal.LSN, member int, at clock.Instant) wal.LSN
 	UnchangedSince(secure wal.LSN, key string, at wal.LSN) bool

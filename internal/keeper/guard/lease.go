@@ -42,6 +42,7 @@ type grant struct {
 	run   origin.ServerTime
 	lease origin.Lease
 	terms protocol.Terms
+	basis basis
 	// The fill will reflect every write acknowledged before ownHorizonAt, on the keeper's clock.
 	ownHorizonAt clock.Instant
 
@@ -145,9 +146,29 @@ func (gd *Guard) grantQueued(now clock.Instant) {
 	}
 }
 
-// fillSource picks a member that is known to show what the demand needs, and the proof that it
-// has reached. Replicas come first, which spares a new primary. It returns -1 if none will do.
-func (gd *Guard) fillSource(now clock.Instant, d *demand, table string) (member int, basis proof.Proof) {
+// basis is why a fill will be fresh.
+type basis struct {
+	// Proof is one that the member has reached, as far as the key goes.
+	proof.Proof
+	// Unless they are zero, a scout has found no change to the key from one position to the other.
+	unchangedFrom, unchangedTo wal.LSN
+}
+
+// basisFor returns one on which a member can fill a demand, given how far it shows the table.
+func (gd *Guard) basisFor(now clock.Instant, d *demand, member int, shown wal.LSN) (basis, bool) {
+	suffices := func(shown wal.LSN, reached proof.Proof) bool {
+		return now.Sub(reached.At) < MaxProofAge && (shown >= d.need || reached.At >= d.since)
+	}
+	if reached := gd.stream.Reached(shown); suffices(shown, reached) {
+		return basis{Proof: reached}, true
+	}
+	through, reached := gd.stream.ShownOfKey(member, d.key, shown)
+	return basis{reached, shown, through}, through != 0 && suffices(through, reached)
+}
+
+// fillSource picks a member that is known to show what the demand needs, and says
+// why. Replicas come first, which spares a new primary. It returns -1 if none will do.
+func (gd *Guard) fillSource(now clock.Instant, d *demand, table string) (member int, why basis) {
 	member = -1
 	var bestScore clock.Instant
 	members := len(gd.config.Spec.Members)
@@ -163,10 +184,10 @@ func (gd *Guard) fillSource(now clock.Instant, d *demand, table string) (member 
 			if gd.leftovers.hide(max(shown, m.Shown[table])) {
 				continue
 			}
-			return i, proof.Proof{At: now}
+			return i, basis{Proof: proof.Proof{At: now}}
 		}
-		reached := gd.stream.Reached(shown)
-		if now.Sub(reached.At) >= MaxProofAge || shown < d.need && reached.At < d.since {
+		reached, ok := gd.basisFor(now, d, i, shown)
+		if !ok {
 			continue
 		}
 		score := reached.At.Add(-4 * stretchFor(gd.prober.RoundTrip(i)))
@@ -182,13 +203,13 @@ func (gd *Guard) fillSource(now clock.Instant, d *demand, table string) (member 
 			score = score.Add(-4 * time.Second)
 		}
 		if member < 0 || score.Sub(bestScore) > evenLag {
-			member, basis, bestScore = i, reached, score
+			member, why, bestScore = i, reached, score
 		}
 	}
-	return member, basis
+	return member, why
 }
 
-func (gd *Guard) grant(now clock.Instant, d *demand, payer *share, table *origin.Table, bucket keyspace.Bucket, member int, basis proof.Proof) {
+func (gd *Guard) grant(now clock.Instant, d *demand, payer *share, table *origin.Table, bucket keyspace.Bucket, member int, basis basis) {
 	ls, m := &gd.leases, gd.ledger.Member(member)
 	ls.lastID++
 	ls.lastMember, ls.unanswered[member] = member, cmp.Or(ls.unanswered[member], now)
@@ -210,8 +231,8 @@ func (gd *Guard) grant(now clock.Instant, d *demand, payer *share, table *origin
 			Booted: gd.ledger.Incarnation().Booted, Through: basis.Through, Trusted: gd.ledger.Durability.Suffices(member),
 		},
 	}
-	if m.Primary {
-		g.terms.Shown = gd.stream.Shown(member, table.Name)
+	if g.basis = basis; m.Primary {
+		g.terms.Shown = max(gd.stream.Shown(member, table.Name), basis.unchangedTo)
 	}
 	ls.settle(d, leased)
 	d.current, ls.grants[g.lease.ID], ls.running = g, g, append(ls.running, g)
@@ -230,6 +251,9 @@ func (gd *Guard) Filled(now clock.Instant, id origin.LeaseID, fill origin.Fill) 
 	}
 	delete(ls.grants, id)
 	g.fill, g.filledAt = fill, now
+	if !g.lease.Primary && fill.Lower >= g.basis.unchangedFrom {
+		g.terms.Shown = g.basis.unchangedTo
+	}
 	if g.demand.current == g && g.demand.state == leased {
 		ls.window.out--
 	}
@@ -299,7 +323,8 @@ func (gd *Guard) confirm(now clock.Instant, g *grant) bool {
 	if q := &gd.quiet; q.run == g.run && q.since != 0 && m.Sent >= g.filledAt {
 		lastCommit, upper = q.since, min(upper, q.since)
 	}
-	durable := (!g.lease.Primary || kept >= upper) && gd.stream.UnchangedSince(gd.ledger.Durability.Secure(), g.lease.Key, gd.secureBound(g)) || g.lease.Primary && flaw.On(flaw.Durability)
+	replicated := !g.lease.Primary || kept >= upper || m.Held >= upper && gd.stream.UnchangedSince(kept, g.lease.Key, upper)
+	durable := replicated && gd.stream.UnchangedSince(gd.ledger.Durability.Secure(), g.lease.Key, gd.secureBound(g)) || g.lease.Primary && flaw.On(flaw.Durability)
 	if !durable && g.lease.Primary && m.Sent >= g.filledAt && m.Held < upper && now.Sub(g.filledAt) > prober.FlushPatience {
 		// The bound lies in log that no commit has had a reason to flush.
 		gd.prober.ForceRecordAtMostEvery(now, prober.ForceInterval)

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"github.com/freshet/freshet/internal/keeper/proof"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -23,6 +24,23 @@ func (rd *Reader) Shown(member int, table string) wal.LSN {
 	return m.Shown[table]
 }
 
+// ShownOfKey is Shown for one key, with the proof that it reaches, while no replica receives the primary's log. A scout
+// there vouches for the rest of that log, unless it finds the key. The position is zero otherwise.
+func (rd *Reader) ShownOfKey(member int, key string, shown wal.LSN) (wal.LSN, proof.Proof) {
+	s, m := &rd.scout, rd.ledger.Member(member)
+	if s.ahead == nil || !rd.ledger.Leadership.IsPrimary(s.ahead.member) || !rd.speaksForScout(member) {
+		return 0, proof.Proof{}
+	}
+	if m.Primary && m.Started == rd.showing.run {
+		shown = max(shown, rd.showing.through)
+	}
+	through := s.log.Checked
+	if through <= shown || !rd.UnchangedSince(shown, key, through) {
+		return 0, proof.Proof{}
+	}
+	return through, proof.Proof{At: rd.ScoutHorizon(through), Through: through}
+}
+
 // showing follows how far one run of the primary shows every commit to a cached table, whichever member the stream is from.
 type showing struct {
 	run     origin.ServerTime
@@ -30,6 +48,8 @@ type showing struct {
 	// It shows next as well, once no transaction before unused is open.
 	next   wal.LSN
 	unused origin.XID
+	// ended is what the last stream had validated past through.
+	ended Log
 }
 
 // Unshown is the first position of which the primary may not show a commit yet.
@@ -47,14 +67,28 @@ func (rd *Reader) noteShown(member int, primary *origin.Sample) {
 	if primary.OldestWriter == 0 || !primary.OldestWriter.Before(s.unused) {
 		s.through, s.next = max(s.through, s.next), 0
 	}
+	// A record with no id stands for commits that the stream lacks.
+	hidden := func(r *Record) bool { return r.XID == 0 || !primary.Snapshot.Shows(r.XID) }
 	_, validated := rd.validatingSample()
 	switch {
-	case !validated || len(primary.Straddled) > 0:
+	case len(primary.Straddled) > 0:
+	case !validated:
+		s.through = s.ended.advance(s.through, min(s.ended.Checked, primary.Held), hidden)
 	case rd.stream.member == member:
 		s.through = max(s.through, l.Checked)
 	case s.through >= max(l.Base, rd.trust.scouted):
-		// A record with no id stands for commits that the stream lacks.
-		hidden := func(r *Record) bool { return r.XID == 0 || !primary.Snapshot.Shows(r.XID) }
 		s.through = l.advance(s.through, min(l.Checked, primary.Held), hidden)
+	}
+}
+
+// keepUnshown comes before the log is emptied. The primary may be seen to show its last commits only afterwards.
+func (rd *Reader) keepUnshown() {
+	s, l := &rd.showing, &rd.log
+	if !l.Ready() || s.through < max(l.Base, rd.trust.scouted, rd.trust.doubtful) {
+		return
+	}
+	s.ended = Log{Checked: l.Checked}
+	for _, r := range l.Between(s.through, l.Checked) {
+		s.ended.Records = append(s.ended.Records, Record{Commit: origin.Commit{XID: r.XID, End: r.End}})
 	}
 }

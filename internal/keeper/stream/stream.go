@@ -147,6 +147,7 @@ func (rd *Reader) closeStream(now clock.Instant) {
 	rd.effects.CloseStream(rd.stream.id)
 	rd.members[rd.stream.member].slotAt = 0 // it may have been this stream's
 	rd.stream.state, rd.stream.since = closed, now
+	rd.keepUnshown()
 	rd.log = Log{}
 	rd.subscribers.LogLost()
 }
