@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
@@ -73,7 +72,6 @@ func TestRowsOutliveACrashOfAPrimaryThatIsPromotedAgain(t *testing.T) {
 	c.writeOnceAdmitted(s.Primary().DSN, 2)
 	c.follows("trips:1", tripRow(1, 2))
 	c.awaitFresh()
-	dropped := c.inMemory("trips:2")
+	check(t, c.inMemory("trips:2"))
 	c.follows("trips:2", tripRow(2, 0))
-	knownbug.Expect(t, "J211", knownbug.ByChance(dropped))
 }

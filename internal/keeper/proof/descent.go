@@ -37,6 +37,8 @@ type descent struct {
 	unseen bool
 	// switchedAt is when a verified replica showed a new history, until it is seen to have that from the primary.
 	switchedAt clock.Instant
+	// brought is how much of the verified log it had before that.
+	brought wal.LSN
 }
 
 type sighting struct {
@@ -117,7 +119,7 @@ func (c *Continuity) confirmSwitches() {
 		case c.leadership.Primary() >= 0 && !c.followsUnseen(i):
 			d.switchedAt = 0
 		case c.now.Sub(d.switchedAt) > verifyTime:
-			*d = descent{}
+			*d = descent{brought: d.brought}
 		}
 	}
 }

@@ -98,6 +98,9 @@ func (l *Ledger) replaceAnswer(i int, sent, received clock.Instant, sample *orig
 	l.Leadership.noteTenure(m, sent, sample)
 	l.Leadership.noteActivity(i, sample)
 	if !sample.Primary && m.descent.standing == verified && !sample.History.Equal(m.History) {
+		if m.descent.switchedAt == 0 {
+			m.descent.brought = min(m.Held, m.supply.sourced())
+		}
 		m.descent.switchedAt = received
 	}
 	promoted := m.Sent != 0 && !m.Primary && sample.Primary && sample.History.Descends(m.History)

@@ -73,3 +73,24 @@ func TestAPrimaryThatIsPromotedAgainWithLogOfUnknownOriginIsDoubted(t *testing.T
 		}
 	}
 }
+
+func TestAPrimaryThatIsPromotedAgainKeepsItsEntriesIfItsFollowersAnswerFirst(t *testing.T) {
+	t.Parallel()
+	for name, wait := range map[string]func(*story, ...int){"just before it": (*story).probe, "long before it": (*story).rounds} {
+		s := newStory(t, config.AcksQuorum)
+		s.rounds(p, a, b)
+		s.samples[p].Started, s.samples[p].Booted = 11, 2
+		s.promote(p, 900)
+		for _, member := range []int{p, a, b} {
+			s.samples[member].History = s.samples[p].History
+			s.move(member, 950)
+		}
+		wait(s, a, b)
+		s.probe(p)
+		s.follow(a)
+		s.rounds(p, a, b)
+		if got := s.Incarnation(); got.Booted != 2 || got.Lost {
+			t.Errorf("they answer %s, and the incarnation is %+v", name, got)
+		}
+	}
+}

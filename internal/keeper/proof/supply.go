@@ -121,9 +121,13 @@ func joins(start wal.Seam, end wal.LSN) bool {
 func (c *Continuity) noteInherited() (most wal.LSN) {
 	for i := range c.members {
 		m := &c.members[i]
-		m.inherited = 0
-		if !m.Primary && c.Verified(i) {
+		switch {
+		case m.Primary:
+			m.inherited = 0
+		case c.Verified(i):
 			m.inherited = min(m.Held, m.supply.sourced())
+		default:
+			m.inherited = m.descent.brought // It may have followed the next run before that has answered.
 		}
 		most = max(most, m.inherited)
 	}
