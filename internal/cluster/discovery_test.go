@@ -124,3 +124,32 @@ func TestADiscoveredMemberIsNotNamedUntilEveryNodeHasIt(t *testing.T) {
 		return OrderThroughEtcd(t.Context(), callback, 0, "c") == nil
 	})
 }
+
+func TestAMarkStaysWithItsMembersNameUnderPatroni(t *testing.T) {
+	w := newWorld(t)
+	c := w.joinManaged("n", strings.Replace(managedStore, "[b, c]", "[b, c, d]", 1), "a", "b", "c")
+	must(t, c.MarkOut(t.Context(), 0, "c", true))
+	list := func(third ...config.Member) {
+		t.Helper()
+		eventually(t, "the list is changed", func() bool {
+			was := c.View().Standing(0)
+			return c.ChangeMembers(t.Context(), 0, was, append(membersOn(t, was.Spec, "a", "b"), third...)) == nil
+		})
+	}
+	arrives := func(name, host string, out bool) {
+		t.Helper()
+		m, err := c.View().Spec.Shards[0].Patroni.Member(name, host, 5432)
+		must(t, err)
+		if list(m); c.View().Spec.Shards[0].Members[2].Out != out {
+			t.Fatalf("%s arrives at %s, and is marked out: %t", name, host, !out)
+		}
+	}
+	arrives("c", "d", true)
+	list()
+	arrives("spare", "d", false)
+	list()
+	arrives("c", "c", true)
+	list()
+	must(t, c.MarkOut(t.Context(), 0, "c", false))
+	arrives("c", "c", false)
+}

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"path"
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -61,7 +62,9 @@ func (c *Cluster) MarkOut(ctx context.Context, shard keyspace.Shard, member stri
 	plan := func(r *records) (config.Spec, []change, error) {
 		next := r.markedSpec()
 		i, err := FindMember(next, shard, member)
-		if err != nil {
+		if key := absentKey(shard, member); err != nil && r.marks[key] {
+			return next, []change{setMark(key, out)}, nil
+		} else if err != nil {
 			return next, nil, err
 		}
 		members, stated := next.Shards[shard].Members, r.spec.Shards[shard].Members[i]
@@ -167,6 +170,11 @@ func (c *Cluster) dropOrphanMarks(ctx context.Context) error {
 		}
 		for i, shard := range r.spec.Shards {
 			known[bypassShardKey(keyspace.Shard(i))] = true
+			for key := range r.marks {
+				if shard.Patroni != nil && key == absentKey(keyspace.Shard(i), path.Base(path.Dir(key))) {
+					known[subjectOf(key)] = true
+				}
+			}
 			for _, member := range shard.Members {
 				known[subjectOf(outKey(keyspace.Shard(i), member))] = true
 			}

@@ -1,4 +1,4 @@
-# W305: A mark can still end when its member restarts (open)
+# W305: A mark still ended when its member restarted
 
 ## Found by
 An independent tester (a model), who tried to break the fix of [J203](J203.md).
@@ -9,8 +9,12 @@ A marked member came back unmarked and was admitted, after a set-up for a new ta
 ## Cause
 A marked member is not probed, so a new seal leaves it unsealed, and an unsealed marked member may be removed. Marks are kept by address.
 
-## What was tried
-J203 keeps the member listed. The next step is to keep the mark instead, by the member's name, for as long as Patroni may bring that name back.
+## Fix
+A change of members from Patroni carries the marks with it, in the same transaction. A name that gets a new address takes its mark along. One that leaves the list keeps a mark with no address, which falls on it when it returns.
+To match marks by name when they are read was rejected, since nodes of def741c would then disagree about who is in service.
+
+## Cost
+A new server that takes a removed member's name starts marked out, until `freshet member in`. That command also works on a name that is not listed. A node of def741c deletes such a name's mark.
 
 ## Test
-`TestAMarkOutlivesItsMembersRestartAfterANewSetUp`, which is expected to fail.
+`TestAMarkStaysWithItsMembersNameUnderPatroni` failed before. It replaces a test that expected the member to stay listed.
