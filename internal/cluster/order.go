@@ -17,6 +17,18 @@ func (c *Cluster) Order(ctx context.Context, shard keyspace.Shard, member string
 	return c.writeRecord(ctx, shard, ordering(shard, member))
 }
 
+// OrderFrom is Order, or returns ErrRecordChanged if the shard no longer has the standing under which the member was chosen.
+func (c *Cluster) OrderFrom(ctx context.Context, shard keyspace.Shard, was Standing, member string) error {
+	return c.writeRecord(ctx, shard, func(is Standing, line stamp) (storedRecord, error) {
+		if !is.SameSettings(was) || !is.Record.Equal(was.Record) {
+			return storedRecord{}, ErrRecordChanged
+		} else if err := c.View().disputed(); err != nil {
+			return storedRecord{}, err
+		}
+		return ordering(shard, member)(is, line)
+	})
+}
+
 // ordering refuses a member that some keeper does not wait for. That one would hear all of its own members, and read no record.
 func ordering(shard keyspace.Shard, name string) recordPlan {
 	return func(is Standing, _ stamp) (storedRecord, error) {

@@ -82,6 +82,8 @@ func (n *node) discover(ctx context.Context, shard keyspace.Shard) {
 		members, err := finder.Next(ctx, n.config.Load(), is.Spec, is.Record)
 		if members != nil {
 			err = n.cluster.ChangeMembers(ctx, shard, is, members)
+		} else if moved, failure := n.followMovedLeader(ctx, shard, is); moved {
+			err = failure
 		}
 		switch {
 		case err == nil && members != nil:
@@ -101,6 +103,20 @@ func (n *node) discover(ctx context.Context, shard keyspace.Shard) {
 			}
 		}
 	}
+}
+
+// followMovedLeader has the record follow the primary to a new address, and reports whether it needs to.
+func (n *node) followMovedLeader(ctx context.Context, shard keyspace.Shard, is cluster.Standing) (moved bool, err error) {
+	name, err := patroni.MovedLeader(ctx, n.config.Load(), is.Spec, is.Record)
+	if name == "" || err != nil {
+		return name != "", err
+	}
+	if err = n.cluster.OrderFrom(ctx, shard, is, name); errors.Is(err, cluster.ErrUnsettled) {
+		return true, nil // Some node has yet to take the new address.
+	} else if err == nil {
+		n.logger.Info("named Patroni's leader in place of an address that the primary has left", "shard", shard, "member", name)
+	}
+	return true, err
 }
 
 // confirmMembers fails if the next record would vouch for a list from Patroni that may lack the primary.

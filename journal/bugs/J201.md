@@ -1,4 +1,4 @@
-# J201: A primary that returned at a new address was refused for good (partly fixed)
+# J201: A primary that returned at a new address was refused for good
 
 ## Found by
 An independent tester (a model), on real processes.
@@ -12,11 +12,12 @@ A name got a new address only once the old one could be dropped, which takes an 
 ## Fix
 Patroni's leader is added without waiting for that. Its old address stays listed and watched, under the address as its name, until the usual rules remove it.
 
-That needed no command at first. Since [D203](D203.md), a server that never followed the last primary is not named unasked, and to the record the new address is such a server. `freshet promoted` now mends it.
-The next step is to let the callback's order follow the member's name to its new address.
+That needed no command at first. Since [D203](D203.md), a server that never followed the last primary is not named unasked, and to the record the new address is such a server.
+So when the record names an address that has been left, the node gives the order that the callback meant (`patroni/moved.go`). The old address must be silent, and one member in service must answer as a primary, on the record's timeline or a later one.
+Every Patroni that answers must call it the leader, as for the callback's `on_start`. A record that is doubted or has a rival is left alone.
 
 ## Cost
 The old address counts towards the most members that a shard may have, until it is removed.
 
 ## Test
-`TestWhichChangesAreMade`, whose new case failed without the fix. `TestAPrimaryThatReturnsAtANewAddressIsServedWithNoCommand` is expected to fail.
+`TestWhichChangesAreMade`, whose new case failed without the fix. `TestAPrimaryThatReturnsAtANewAddressIsServedWithNoCommand` failed without the order, in its case of a promotion with the callback. `TestWhoTakesThePlaceOfAVacatedAddress` has the limits.

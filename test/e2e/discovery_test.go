@@ -16,13 +16,11 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/sandbox/relay"
@@ -368,34 +366,34 @@ func TestALeaderIsListedOnceAllKnownServersAreSilent(t *testing.T) {
 }
 
 func TestAPrimaryThatReturnsAtANewAddressIsServedWithNoCommand(t *testing.T) {
-	t.Parallel()
-	c := prepare(t, async)
-	s, p, oldAddress := c.shards[0], c.scriptPatroni(1), new(relay.Valve)
-	before := slices.Clone(s.listed)
-	before[0].url = c.divert(before[0].url, map[string]*relay.Valve{c.nodes[0].name: oldAddress})
-	p.tellAll(before...)
-	c.launch()
-	c.awaitFresh()
-	c.awaitSealed()
-	oldAddress.Shut()
-	s.Primary().Kill()
-	s.promoteAgain(s.Primary())
-	c.command("promoted", "0", s.listed[0].name) // as Patroni's callback does, before the address is known
-	p.tellAll(s.listed...)
-	c.awaitStatus(func(status admin.Status) error {
-		found := slices.ContainsFunc(status.Shards[0].Members, func(m admin.MemberStatus) bool { return m.Name == s.listed[0].name && m.Role != admin.Unreachable })
-		return complain(found && len(status.Shards[0].Members) == 4, "the members are %+v", status.Shards[0].Members)
-	})
-	var refusal error
-	for end := time.Now().Add(5 * bound); time.Now().Before(end); {
-		if refusal = c.firstRefusal("trips:1", tripRow(1, 0)); refusal == nil {
-			break
+	type way struct{ promoted, callback bool }
+	variants(t, map[string]way{
+		"promoted again": {true, true}, "restarted": {false, true}, "promoted again with no callback": {true, false}, "restarted with no callback": {},
+	}, func(t *testing.T, it way) {
+		c := prepare(t, async)
+		s, p, oldAddress := c.shards[0], c.scriptPatroni(1), new(relay.Valve)
+		before := slices.Clone(s.listed)
+		before[0].url = c.divert(before[0].url, map[string]*relay.Valve{c.nodes[0].name: oldAddress})
+		p.tellAll(before...)
+		c.launch()
+		c.awaitFresh()
+		c.awaitSealed()
+		oldAddress.Shut()
+		if s.Primary().Kill(); it.promoted {
+			s.promoteAgain(s.Primary())
+		} else {
+			check(t, s.Primary().Start(t.Context()))
 		}
-	}
-	eventually(t, func() error {
-		_, err := c.attempt(c.nodes[0], "promoted", "0", s.listed[0].name)
-		return err
+		if it.callback {
+			c.command("promoted", "0", s.listed[0].name) // before the address is known
+		}
+		// By then the nodes refuse reads, and a promotion is too old to be taken for a failover.
+		eventually(t, func() error { return complain(c.firstRefusal("trips:1", tripRow(1, 0)) != nil, "the shard is still served") })
+		p.tellAll(s.listed...)
+		c.writeOnceAdmitted(s.Primary().DSN, 1)
+		c.follows("trips:1", tripRow(1, 1))
+		c.awaitStatus(func(status admin.Status) error {
+			return complain(len(status.Shards[0].Members) == len(s.listed), "the members are %+v", status.Shards[0].Members)
+		})
 	})
-	c.follows("trips:1", tripRow(1, 0))
-	knownbug.Expect(t, "J201", knownbug.ByChance(refusal))
 }

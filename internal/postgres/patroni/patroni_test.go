@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
@@ -146,19 +145,25 @@ func TestWhichChangesAreMade(t *testing.T) {
 	}
 }
 
-func TestAMarkOutlivesItsMembersRestartAfterANewSetUp(t *testing.T) {
-	members := []config.Member{{Name: "a", URL: "postgres://a"}, {Name: "b", URL: "postgres://b"}, {Name: "c", URL: "postgres://c", Out: true}}
-	next, _ := comparison{
-		shard:  config.Shard{Patroni: &config.Patroni{}, Members: members},
-		record: protocol.Record{Server: "a:5432", History: wal.History{Timeline: 2}, Seal: 1, Unsealed: []string{"c:5432"}},
-		known:  []server{{timeline: 2, primary: true, tight: true}, {timeline: 2}, {err: errors.New("down")}},
-		leader: "a", omitted: []int{2},
-	}.step()
-	var broken error
-	if len(next) == 2 {
-		broken = errors.New("the marked member is removed, and its mark with it")
+func TestWhoTakesThePlaceOfAVacatedAddress(t *testing.T) {
+	for name, change := range map[string]func(*comparison){
+		"":                           func(*comparison) {},
+		"the old address answers":    func(c *comparison) { c.known[0] = c.known[1] },
+		"there is a second primary":  func(c *comparison) { c.known[1].primary = true },
+		"it has an earlier timeline": func(c *comparison) { c.known[2].timeline = 1 },
+		"it is marked out":           func(c *comparison) { c.shard.Members[2].Out = true },
+		"it is of another system":    func(c *comparison) { c.known[2].system = 1 << 50 },
+	} {
+		members := []config.Member{{Name: "a:5432", URL: "postgres://a"}, {Name: "b", URL: "postgres://b"}, {Name: "a", URL: "postgres://d"}}
+		c := comparison{
+			shard:  config.Shard{Patroni: &config.Patroni{}, Members: members},
+			record: protocol.Record{Server: "a:5432", History: wal.History{System: 7, Timeline: 2}},
+			known:  []server{{err: errors.New("down")}, {system: 7, timeline: 2}, {system: 7, timeline: 2, primary: true}},
+		}
+		if change(&c); (c.heir() != "") != (name == "") {
+			t.Errorf("%s: the heir is %q", name, c.heir())
+		}
 	}
-	knownbug.Expect(t, "W305", broken)
 }
 
 func TestAListIsConfirmedOnlyByEveryPatroni(t *testing.T) {

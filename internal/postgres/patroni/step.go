@@ -76,7 +76,7 @@ func (c comparison) with(m config.Member, s server) ([]config.Member, error) {
 				return nil, fmt.Errorf("its old address must stay: %w", err)
 			}
 			// No address can go until a primary answers, so the leader cannot wait for that. The old one stays watched under another name.
-			next[sameName].Name = fmt.Sprintf("%.63s", next[sameName].Server())
+			next[sameName].Name = vacatedName(next[sameName])
 			return appended(next, m)
 		}
 		next[sameName] = m
