@@ -388,7 +388,9 @@ func TestAPrimaryThatReturnsAtANewAddressIsServedWithNoCommand(t *testing.T) {
 			c.command("promoted", "0", s.listed[0].name) // before the address is known
 		}
 		// By then the nodes refuse reads, and a promotion is too old to be taken for a failover.
-		eventually(t, func() error { return complain(c.firstRefusal("trips:1", tripRow(1, 0)) != nil, "the shard is still served") })
+		eventually(t, func() error {
+			return complain(c.firstRefusal("trips:1", tripRow(1, 0)) != nil, "the shard is still served")
+		})
 		p.tellAll(s.listed...)
 		c.writeOnceAdmitted(s.Primary().DSN, 1)
 		c.follows("trips:1", tripRow(1, 1))

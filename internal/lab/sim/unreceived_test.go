@@ -30,12 +30,14 @@ func TestMissesGoOnWhileNoReplicaReceivesTheLog(t *testing.T) {
 					if w.pass(3 * second); w.Chance(0.5) {
 						primary.CancelWaits()
 					}
+					w.bypass(0) // Every read is to be a miss.
 					w.readAround(nil, cache.Bounded, 100*ms, 3*second, func(_ *request, answer cache.Answer) {
 						if reads++; answer.Status != cache.Refused {
 							served++
 						}
 					})
 					w.pass(3 * second)
+					w.bypass()
 					w.rouseClients()
 					if w.pass(second); w.Chance(0.5) {
 						w.crashMember(primary, 3*second)
