@@ -2,9 +2,11 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
@@ -220,4 +222,30 @@ func TestANodeWhoseAddressLeadsToACopyOfEtcdAwaitsTheOthers(t *testing.T) {
 	w.awaitNaming(b, "y")
 	w.moveTo(b, w.addr())
 	w.awaitTrust(a, "y")
+}
+
+func TestANodeLeavesThoughItsLivenessKeyLapsesMeanwhile(t *testing.T) {
+	w := newWorld(t)
+	r := w.newRoute()
+	a := w.joinWith("a", r.addr, store)
+	r.delay.Store(int64(200 * time.Millisecond))
+	left := make(chan error)
+	go func() { left <- a.Leave(t.Context()) }()
+	eventually(t, "the node is leaving", a.Gone)
+	_, err := w.client.Delete(t.Context(), "/freshet/"+aliveKey("a"))
+	must(t, errors.Join(err, <-left))
+	if w.has(nodeKey("a")) {
+		t.Error("the node is still listed")
+	}
+}
+
+func TestANodeThatLeavesBeforeItsTurnToArriveIsNotAwaited(t *testing.T) {
+	w := newWorld(t)
+	a := w.join("a")
+	a.mu.Lock()
+	a.gone = true // which ends its upkeep
+	a.mu.Unlock()
+	must(t, a.agent.amendHome(t.Context(), func(*records) (home, bool) { return a.state.kept.nextHome(), true }))
+	must(t, a.Leave(t.Context()))
+	must(t, a.HomeProblem())
 }

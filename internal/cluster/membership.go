@@ -230,9 +230,26 @@ func (a *agent) patience() int {
 func (a *agent) deregister(ctx context.Context) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	patience, cancel := context.WithTimeout(ctx, 2*requestTimeout)
+	defer cancel()
+	for tries := new(retries); ; {
+		err := a.deregisterOnce(ctx)
+		if !errors.Is(err, errRaced) && !errors.Is(err, errBehind) || !tries.wait(patience) {
+			return err
+		}
+	}
+}
+
+// deregisterOnce first gives etcd all that this node knows, since a new home would await it for ever.
+func (a *agent) deregisterOnce(ctx context.Context) error {
+	if err := a.putBackIfBehind(ctx); err != nil {
+		return err
+	}
 	id, o := a.cluster.self, a.own()
 	if o.aliveRevision != 0 && o.alive.Process != a.process {
 		return nil
+	} else if err := a.arrive(ctx); err != nil {
+		return err
 	}
 	return a.commit(ctx, []clientv3.Cmp{a.unchanged(aliveKey(id), o.aliveRevision)}, remove(nodeKey(id)), remove(aliveKey(id)))
 }
