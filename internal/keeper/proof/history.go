@@ -46,7 +46,7 @@ func (l *Ledger) setHistory(now clock.Instant, history wal.History) {
 // forgetPositions drops proofs and targets, whose numbers may now mean other records past shared.
 func (l *Ledger) forgetPositions(shared wal.LSN) {
 	l.proofs, l.Durability.secure, l.Durability.released = nil, min(l.Durability.secure, shared), min(l.Durability.released, shared)
-	l.Durability.acknowledged = min(l.Durability.acknowledged, shared)
+	l.Durability.acknowledged, l.Durability.unchecked = min(l.Durability.acknowledged, shared), sighting{}
 	l.Durability.certainty = certainty{through: min(l.Durability.certainty.through, shared)}
 	for i := range l.members {
 		l.members[i].target = 0

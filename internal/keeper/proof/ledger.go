@@ -79,6 +79,7 @@ func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Samp
 	}
 	if l.Durability.Secures() {
 		l.Durability.learnCertain(i, l.Durability.learnSecure())
+		l.Durability.checkAcknowledged()
 	}
 	l.prove()
 	return startOver

@@ -32,6 +32,8 @@ type Durability struct {
 	secure wal.LSN
 	// acknowledged is how far the primary has shown it to be satisfied by any connections, members or not.
 	acknowledged wal.LSN
+	// unchecked is such a position past secure, which awaits the members' next answers.
+	unchecked sighting
 	// released is the highest bound of a fill that was served on one replica's word.
 	released  wal.LSN
 	certainty certainty

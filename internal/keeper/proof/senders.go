@@ -143,6 +143,28 @@ func (m *Member) acknowledged() wal.LSN {
 	return reachedBy(m.SyncRule.Needs(), flushed)
 }
 
+// checkAcknowledged ends the quorum's word for log that was acknowledged, and that members are not seen to hold:
+//
+//  1. B is silent, so nothing shows whether a new connection with its name is its own.
+//  2. That connection acknowledges a write, which A lacks.
+//  3. A is promoted. The writer must be told of the loss.
+func (d *Durability) checkAcknowledged() {
+	unquorate, held := &d.continuity.incarnation.Unquorate, make([]wal.LSN, 0, 8)
+	for _, i := range d.policy.awaited {
+		m := &d.members[i]
+		if m.Sent < d.unchecked.at && !m.outOfReach {
+			return
+		}
+		held = append(held, m.Held)
+	}
+	if max(d.secure, reachedBy(d.policy.needs, held)) < d.unchecked.lsn {
+		*unquorate = max(*unquorate, d.unchecked.lsn)
+	}
+	if d.unchecked = (sighting{}); d.acknowledged > d.secure {
+		d.unchecked = sighting{d.acknowledged, d.now}
+	}
+}
+
 // reachedBy returns how far at least n of the positions go. It sorts them.
 func reachedBy(n int, positions []wal.LSN) wal.LSN {
 	if n == 0 || len(positions) < n {

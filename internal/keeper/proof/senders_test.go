@@ -142,3 +142,18 @@ func TestACommitThatACloneAcknowledgesOutOfTheKeepersReachIsCovered(t *testing.T
 	}
 	knownbug.Assumed(t, "P205", broken)
 }
+
+func TestNoQuorumIsClaimedForWhatWasConfirmedOnlyInASilentMembersName(t *testing.T) {
+	t.Parallel()
+	for held, unquorate := range map[wal.LSN]bool{100: true, 150: false} {
+		s := newStreaming(t, config.AcksQuorum, namedA, oldB)
+		s.rounds(p, a, b)
+		s.commit(p, 150)
+		s.move(a, held)
+		s.samples[p].Standbys = []origin.Standby{namedA, {PID: 9, Name: "b", Flushed: 150}}
+		s.probe(p, a)
+		if s.probe(a); s.Incarnation().Unquorate >= 150 != unquorate {
+			t.Errorf("the other replica has %v, and the quorum is claimed from %v", held, s.Incarnation().Unquorate)
+		}
+	}
+}
