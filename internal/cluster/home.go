@@ -31,6 +31,9 @@ const formerHomes = 16
 var ErrMoved = errors.New("the cluster has moved to another etcd; give this file its etcd.endpoints. " +
 	"To come back, reload a running node with these, or stop all nodes and delete this etcd's keys under etcd.prefix")
 
+var errAwaited = errors.New("may still use an earlier etcd; reload them with this one's endpoints, " +
+	"or make sure that they have stopped and run freshet stopped with their names")
+
 // home is the value of homeKey. A cluster that has never moved has none.
 type home struct {
 	ID placement.HomeID `json:"id,omitempty"`
@@ -50,8 +53,7 @@ func (h home) problem() error {
 	case h.ClosedFor != "":
 		return ErrMoved
 	case len(h.Awaited) > 0:
-		return fmt.Errorf("%w: nodes %q may still use an earlier etcd; reload them with this one's endpoints, "+
-			"or make sure that they have stopped and run freshet stopped with their names", ErrUnsettled, h.Awaited)
+		return fmt.Errorf("%w: nodes %q %w", ErrUnsettled, h.Awaited, errAwaited)
 	case h.Forgotten:
 		return errBehind
 	}

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -100,7 +101,7 @@ func (a *agent) keepTripwire(ctx context.Context) {
 		var old tripwire
 		var wanted bool
 		a.state.read(func(r *records) {
-			old, wanted = r.tripwire, a.connected.Load() && a.state.outdated() == nil
+			old, wanted = r.tripwire, a.connected.Load() && vouchable(a.state.outdated())
 			for id, alive := range r.alive {
 				wanted = wanted && (id >= a.cluster.self || alive.Starting)
 			}
@@ -136,11 +137,14 @@ func (a *agent) replaceTripwire(ctx context.Context, old tripwire) {
 
 // vouch stores a tripwire, once etcd is seen to have all that this node knows.
 func (a *agent) vouch(ctx context.Context, v tripwire) error {
-	if _, err := a.confirm(ctx, retryEvery); err != nil {
+	if _, err := a.confirm(ctx, retryEvery); !vouchable(err) {
 		return err
 	}
 	return a.commit(ctx, nil, put(tripwireKey, v))
 }
+
+// vouchable takes why the records may be outdated. What an awaited node may know is the home's concern, and that node may be the next to start.
+func vouchable(outdated error) bool { return outdated == nil || errors.Is(outdated, errAwaited) }
 
 // watchedOver reports whether a restore could bring back anything that would be believed.
 func (r *records) watchedOver() bool { return len(r.outMarks()) > 0 || len(r.believedRecords()) > 0 }

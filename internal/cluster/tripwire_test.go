@@ -163,3 +163,12 @@ func TestARecordStandsIfTheOnlyNodeDiesJustAfterTheFounding(t *testing.T) {
 	}
 	knownbug.Expect(t, "TF6", knownbug.ByChance(broken))
 }
+
+func TestAMarkStandsIfANodeReturnsThatWasLostTogetherWithEtcd(t *testing.T) {
+	w, r, a := marking(t)
+	b := w.joinWith("b", r.addr, file("xy", 1))
+	w.settle(a, b)
+	w.lose(r, b.Close)
+	eventually(t, "the records are back", func() bool { return w.alive("a") && a.HomeProblem() != nil })
+	requireMarkStands(t, w.joinWith("b", r.addr, file("xy", 1)))
+}
