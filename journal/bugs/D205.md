@@ -14,6 +14,7 @@ A keeper tells its successor since when neither keeper has reached the primary. 
 
 ## Cost
 None. A node that restarts between the failover and the listing still asks for `freshet promoted`.
+The record could note where a silent primary's log ended. That was not built: it puts a write before every naming, and the primary may go on while no node runs.
 
 ## Test
-`TestAStandbyThatIsListedLongAfterItsFailoverIsAdmitted` failed before.
+`TestAStandbyThatIsListedLongAfterItsFailoverIsAdmitted` failed before. `TestAStandbyThatIsListedAfterItsFailoverAndANodesRestartIsAdmitted` is expected to fail.

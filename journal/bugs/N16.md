@@ -36,6 +36,10 @@ Required, it fails every deployed client at the upgrade, and again when that sto
 
 So each cluster is assumed to have its own `auth.read`. Checking that this is enough found a gap: a node with no `auth` refused the password, and then served the reads behind it on that connection. It now refuses them too.
 
+The same secret is all that keeps a Go client from another lone node whose file has the same URL text, since a lone node's id is made of that. A random id would not help, because the client must take a restarted node.
+The store's badge would tell unrelated stores apart, at the price of refusing a store that was rebuilt, and was not added. It cannot tell a node on a staging copy from one that has restarted together with its database.
+`TestAGoClientGetsNoRowFromAnotherLoneNodeWithTheSameURL` shows this.
+
 Having A's surviving nodes warn whoever has the address was rejected. It misses the history above, loses the race with the first read, and lets any holder of a read secret stop a node.
 
 ## Cost

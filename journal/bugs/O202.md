@@ -32,9 +32,17 @@ At first the home was part of the view, and a test showed that the loss of etcd'
 A cluster whose keepers are cut off from every member leaves no lock, and neither does one that has stopped. A new cluster must name a primary in the second case, so it does in the first.
 The old one gives way when it next connects to a member that the new one reaches.
 
+If it reaches only the old primary, its reads are stale. That was shown on real processes. In both of these histories, the keepers are cut off from A and B, and then reach only A:
+
+1. B has died meanwhile. Reads must go on, as they must when a primary restarts while a replica is down.
+2. A second cluster has started, has lost A, and has admitted B.
+
+Their etcd and A answer alike in both, since the second cluster's locks ended with its sessions, and nodes write nothing to the store. So the manual assumes one cluster.
+
 ## Cost
 After etcd is emptied or replaced out of reach, a dead node holds up failovers until `freshet stopped`. A new cluster no longer admits a promotion beside a silent member.
 A keeper's new connection makes one more query, and so does each probe while its record is not believed. etcd has a new key, `home`, and records a new field, both of which the release before ignores.
 
 ## Test
 `cluster/home_test.go`, and `TestANodeThatRestartsWithAnotherPrefixAdmitsNoPrimaryBehindTheOthersBack` on real processes. All but the test of a second address of one etcd failed before.
+`TestAClusterThatWasCutOffNoticesThatAnotherHasAdmittedAPrimary` shows what is left.

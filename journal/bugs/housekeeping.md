@@ -38,3 +38,4 @@ It needs the `replication` line that scouts need. Without it, the refusal is as 
 
 ## Test
 `TestADeposedPrimaryStopsReadsByAWriteAndNotByItsHousekeeping` was expected to fail for the `ANALYZE`. `TestAnAuditTellsWritesFromHousekeeping` has writes that begin before the fork.
+`TestWithoutScoutsADeposedPrimarysHousekeepingStopsNoRead` is expected to fail.

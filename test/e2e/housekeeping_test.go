@@ -7,28 +7,43 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
+// deposeAndWake returns an old primary that runs on beside the new one, with autovacuum off.
+func deposeAndWake(t *testing.T, l layout) (*tier, *pgshard.Member) {
+	l.store.Settings = map[string]string{"autovacuum": "off", "autovacuum_naptime": "1s"}
+	c := prepare(t, l)
+	s := c.sealed(l.nodes)
+	old := s.Primary()
+	pgtest.Exec(t, old, "CHECKPOINT")
+	check(t, s.CatchUp(t.Context()))
+	c.awaitProbed(old) // A commit that is first seen after the freeze would count as one past the fork.
+	old.Pause()
+	check(t, s.Promote(t.Context(), s.Members[1]))
+	c.writeOnceAdmitted(s.Primary().DSN, 1)
+	c.follows("trips:1", tripRow(1, 1))
+
+	old.Resume()
+	pgtest.Exec(t, old, "CHECKPOINT") // It logs, but takes no transaction id.
+	return c, old
+}
+
+func TestWithoutScoutsADeposedPrimarysHousekeepingStopsNoRead(t *testing.T) {
+	t.Parallel()
+	l := async
+	l.store.NoScouts = true
+	c, old := deposeAndWake(t, l)
+	pgtest.Exec(t, old, "ANALYZE trips")
+	knownbug.Expect(t, "housekeeping", knownbug.ByChance(c.firstRefusal("trips:1", tripRow(1, 1))))
+}
+
 func TestADeposedPrimaryStopsReadsByAWriteAndNotByItsHousekeeping(t *testing.T) {
 	variants(t, map[string]bool{"a write": true, "an automatic ANALYZE": false}, func(t *testing.T, writes bool) {
-		l := async
-		l.store.Settings = map[string]string{"autovacuum": "off", "autovacuum_naptime": "1s"}
-		c := prepare(t, l)
-		s := c.sealed(l.nodes)
-		old := s.Primary()
-		pgtest.Exec(t, old, "CHECKPOINT")
-		check(t, s.CatchUp(t.Context()))
-		c.awaitProbed(old) // A commit that is first seen after the freeze would count as one past the fork.
-		old.Pause()
-		check(t, s.Promote(t.Context(), s.Members[1]))
-		c.writeOnceAdmitted(s.Primary().DSN, 1)
-		c.follows("trips:1", tripRow(1, 1))
-
-		old.Resume()
-		pgtest.Exec(t, old, "CHECKPOINT") // It logs, but takes no transaction id.
+		c, old := deposeAndWake(t, async)
+		s := c.shards[0]
 		check(t, c.firstRefusal("trips:1", tripRow(1, 1)))
-
 		if writes {
 			pgtest.Exec(t, old, "UPDATE trips SET rev = 2 WHERE id = 1")
 			c.withholds("trips:1", "second primary")
