@@ -80,7 +80,8 @@ func (m *Member) reachedSince(at clock.Instant) bool {
 	return m.firstAsked >= at || m.dialed >= at && m.reached == expected
 }
 
-// transacted reports whether the member's next answer has another snapshot than its last, as after any commit.
+// transacted reports whether the member's next answer shows a transaction as ended that its last did not.
 func (m *Member) transacted(next *origin.Sample) bool {
-	return m.Snapshot.Next != next.Snapshot.Next || !slices.Equal(m.Snapshot.Running, next.Snapshot.Running)
+	return m.Snapshot.Next-origin.XID(len(m.Snapshot.Running)) != next.Snapshot.Next-origin.XID(len(next.Snapshot.Running)) ||
+		slices.ContainsFunc(m.Snapshot.Running, next.Snapshot.Shows)
 }

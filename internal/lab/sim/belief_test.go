@@ -53,6 +53,9 @@ var beliefs = []history{
 		w.crashMember(a, 3*second)
 		shard.Await(primary, b)
 		w.pass(300 * ms)
+		if w.Chance(0.5) {
+			w.hide(primary, 3*second) // Its own answers would cover its commits.
+		}
 		w.markOut(a, 3*second)
 		w.last(4*second, shard.NameMembers, "the list leaves %s out", a.Name)
 	}}},

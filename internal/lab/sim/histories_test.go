@@ -133,10 +133,13 @@ var histories = []history{
 		w.failOver(shard, true, 100*ms, second)
 	}}},
 	{rule: flaw.SyncNames, breaks: stale, Scenario: Scenario{"a spare replaces a replica that keeps answering", busy(pgmodel.Quorum), func(w *World) {
-		shard, _, a, b := w.firstShard()
+		shard, primary, a, b := w.firstShard()
 		shard.SwapInSpare(b, 500*ms)
 		w.pass(second)
 		w.separateMember(a, 3*second)
+		if w.Chance(0.5) {
+			w.hide(primary, 3*second) // Its own answers would cover its commits.
+		}
 		w.last(3*second, func() { shard.Rejoin(b) }, "the spare is in")
 	}}},
 	{rule: flaw.CatchUp, breaks: stale, Scenario: Scenario{"a replica comes back without what it had acknowledged", busy(pgmodel.Quorum), func(w *World) {
