@@ -27,7 +27,7 @@ func (w *World) lowerAndReach() {
 	w.pass(300 * ms)
 	var receipt pgmodel.Receipt
 	primary.Write([]*pgmodel.Key{mine}, func(r pgmodel.Receipt) { receipt = r })
-	w.pass(50 * ms)
+	w.pass(virtual.Pick(w.Loop, 50*ms, 250*ms)) // A probe that shows the commit late takes the next ones into its proof.
 	// The replicas get this record after 200 ms, and the other session's write after 400.
 	w.delay("a replica's log", &a.ReceiveDelay, 200*ms, 300*ms)
 	w.delay("the other replica's log", &b.ReceiveDelay, 200*ms, 300*ms)
