@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
@@ -71,7 +70,7 @@ func TestAChangeOfStreamsAsksForNoPieceAgain(t *testing.T) {
 	t.Parallel()
 	var broken error
 	if violation := slowNetwork(t, "healthy", false).Run(11, nil).Violation; violation != nil {
-		if broken = fmt.Errorf("%v", violation); !strings.Contains(broken.Error(), "commits were sent where") {
+		if broken = violation; !strings.Contains(broken.Error(), "commits were sent where") {
 			t.Fatal(broken)
 		}
 	}

@@ -31,7 +31,7 @@ func (w *World) lowerAndReach() {
 	// The replicas get this record after 200 ms, and the other session's write after 400.
 	w.delay("a replica's log", &a.ReceiveDelay, 200*ms, 300*ms)
 	w.delay("the other replica's log", &b.ReceiveDelay, 200*ms, 300*ms)
-	primary.WriteElsewhere()
+	primary.ForceRecord()
 	if receipt.Record != nil && primary.Write([]*pgmodel.Key{theirs}, func(pgmodel.Receipt) {}) {
 		receipt.Position = theirs.Versions[len(theirs.Versions)-1].Record.Position()
 		c.committed(receipt, false)
