@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"github.com/freshet/freshet/internal/config"
@@ -79,11 +78,8 @@ func (c *Cluster) ChangeMembers(ctx context.Context, shard keyspace.Shard, was S
 			return view.Spec, nil, err
 		}
 		next.Shards[shard].Members = members
-		changes, marks := r.carryMarks(shard, was.Spec.Members, members), maps.Clone(r.marks)
-		for _, c := range changes {
-			marks[c.key] = c.value != nil
-		}
-		return marked(next.Spec, marks), append(changes, put(specKey, next)), nil
+		carried := r.carryMarksByName(shard, was.Spec.Members, members)
+		return r.markedAfter(next.Spec, carried), append(carried, put(specKey, next)), nil
 	}
 	// A mark that an earlier removal left behind must not fall on a new member.
 	if err := c.dropOrphanMarks(ctx); err != nil {
@@ -93,30 +89,4 @@ func (c *Cluster) ChangeMembers(ctx context.Context, shard keyspace.Shard, was S
 		return err
 	}
 	return c.dropOrphanMarks(ctx)
-}
-
-// absentKey is the mark of a name that is not listed, and that Patroni may bring back at any address.
-func absentKey(shard keyspace.Shard, name string) string {
-	return outKey(shard, config.Member{Name: name, URL: name})
-}
-
-// carryMarks returns the changes by which a mark stays with its member's name, when that leaves the list, joins it or gets an address that is new to it.
-func (r *records) carryMarks(shard keyspace.Shard, was, next []config.Member) (changes []change) {
-	find := func(members []config.Member, name string) int {
-		return slices.IndexFunc(members, func(m config.Member) bool { return m.Name == name })
-	}
-	for _, m := range was {
-		if m.Out && find(next, m.Name) < 0 {
-			changes = append(changes, setMark(absentKey(shard, m.Name), true))
-		}
-	}
-	for _, m := range next {
-		switch before, absent := find(was, m.Name), absentKey(shard, m.Name); {
-		case before < 0 && r.marks[absent]:
-			changes = append(changes, setMark(outKey(shard, m), true), setMark(absent, false))
-		case before >= 0 && was[before].Out && !slices.ContainsFunc(was, m.SameServer):
-			changes = append(changes, setMark(outKey(shard, m), true))
-		}
-	}
-	return changes
 }

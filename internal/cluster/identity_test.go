@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -76,5 +77,23 @@ func TestAKnownNameDoesNotLetAnotherClustersFileInWhileAllNodesAreStopped(t *tes
 	}
 	if got := w.joinWith("a", w.addr(), moved).View().Spec.Shards[0].Members[0].Database(); got != "staging" {
 		t.Errorf("after the node's own file was edited, the database is %s", got)
+	}
+}
+
+func TestAMarkOutlastsAChangeOfItsMembersUserOrOptions(t *testing.T) {
+	file := func(user, options, last string) string {
+		return fmt.Sprintf("tables: [trips]\nshards: [{members: ['postgres://%[1]s@a/app%[2]s', 'postgres://%[1]s@b/app%[2]s', 'postgres://%[1]s@%[3]s/app%[2]s']}]\n", user, options, last)
+	}
+	w := newWorld(t)
+	node := w.joinWith("n", w.addr(), file("u", "", "c"))
+	must(t, node.MarkOut(t.Context(), 0, "s0m2", true))
+	for _, step := range []struct {
+		file string
+		out  bool
+	}{{file("v", "", "c"), true}, {file("v", "?connect_timeout=5", "c"), true}, {file("v", "?connect_timeout=5", "spare"), false}} {
+		must(t, reload(node, w.config("n", w.addr(), step.file)))
+		if member := node.View().Spec.Shards[0].Members[2]; member.Out != step.out {
+			t.Fatalf("the member is %+v", member)
+		}
 	}
 }

@@ -203,9 +203,13 @@ func (c *Cluster) publish(ctx context.Context, next specRecord, replaces stamp, 
 	}
 	plan := func(r *records) (config.Spec, []change, error) {
 		next.Spec = next.Following(*r.spec)
-		spec := marked(next.Spec, r.marks)
 		if r.behind || r.stamp != replaces {
-			return spec, nil, errOvertaken
+			return next.Spec, nil, errOvertaken
+		}
+		carried, err := r.carryMarksToURLs(next.Spec)
+		spec := r.markedAfter(next.Spec, carried)
+		if err != nil {
+			return spec, nil, err
 		}
 		if i := slices.IndexFunc(spec.Shards, config.Shard.AllOut); i >= 0 {
 			return spec, nil, fmt.Errorf("%w: every member that this file leaves in shard %d is marked out; "+
@@ -217,7 +221,7 @@ func (c *Cluster) publish(ctx context.Context, next specRecord, replaces stamp, 
 		}
 		next.Added, next.DefaultCopies = r.addedBy(next), r.defaultCopies
 		next.Retired = remember(tablesBeyond(next.Spec, r.retired), tablesBeyond(next.Spec, tableIDs(*r.spec)), retiredTables)
-		return spec, append(slices.Clone(others), put(specKey, next)), nil
+		return spec, append(slices.Concat(others, carried), put(specKey, next)), nil
 	}
 	if err := c.writeSpec(ctx, at, plan); err != nil {
 		return err

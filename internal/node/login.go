@@ -70,7 +70,7 @@ func afterRoll(file, current config.Spec) config.Spec {
 	for i := range min(len(spec.Shards), len(current.Shards)) {
 		members := slices.Clone(spec.Shards[i].Members)
 		for j, own := range members {
-			members[j].Out = own.Out || slices.ContainsFunc(current.Shards[i].Members, func(m config.Member) bool { return m.Out && m.URL == own.URL })
+			members[j].Out = own.Out || slices.ContainsFunc(current.Shards[i].Members, func(m config.Member) bool { return m.Out && m.SameServer(own) })
 		}
 		spec.Shards[i].Members = members
 	}
