@@ -104,6 +104,9 @@ type Homes struct {
 	InForce bool
 }
 
+// Present is the home that the records have.
+func (h *Homes) Present() placement.HomeID { return h.IDs[len(h.IDs)-1] }
+
 // Homes is as of the latest view.
 func (c *Cluster) Homes() *Homes { return c.state.homes.Load() }
 
@@ -175,6 +178,23 @@ func (a *agent) arriveAnew(ctx context.Context) error {
 	return a.amendHome(ctx, func(r *records) (home, bool) {
 		return r.home.withoutStopped(a.cluster.self), slices.Contains(r.home.Awaited, a.cluster.self)
 	})
+}
+
+// receiveOldNodes strikes off each node that cannot do so itself, once it is seen to use this etcd. It writes back what it knows unasked.
+func (a *agent) receiveOldNodes(ctx context.Context) {
+	for sleep(ctx, renewEvery) {
+		var old home
+		a.state.read(func(r *records) {
+			old = r.home.without(func(id placement.NodeID) bool { return r.alive[id].Process == "" || r.alive[id].Arrives })
+		})
+		for _, id := range old.Awaited {
+			if a.renews(ctx, id) {
+				_ = a.amendHome(ctx, func(r *records) (home, bool) { // the next round tries again
+					return r.home.without(func(other placement.NodeID) bool { return other == id }), r.home.ID == old.ID
+				})
+			}
+		}
+	}
 }
 
 // doubtForgotten puts a home in force whose records may lack a naming.

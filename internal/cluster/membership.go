@@ -37,7 +37,7 @@ func (a *agent) own() (o own) {
 
 func (a *agent) putAlive(ctx context.Context, o own, asking bool) error {
 	key := aliveKey(a.cluster.self)
-	return a.commit(ctx, []clientv3.Cmp{a.unchanged(key, o.aliveRevision)}, put(key, aliveRecord{Process: a.process, Asking: asking, Starting: !a.joined}))
+	return a.commit(ctx, []clientv3.Cmp{a.unchanged(key, o.aliveRevision)}, put(key, aliveRecord{Process: a.process, Asking: asking, Starting: !a.joined, Arrives: true}))
 }
 
 // claimName takes the liveness key. One that is there already belongs to a running node, or to one killed

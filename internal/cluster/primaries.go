@@ -15,6 +15,7 @@ import (
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/wake"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -155,12 +156,17 @@ func (v *View) disputed() error {
 
 // WriteRecord stores a shard's next record, or returns ErrRecordChanged if the shard no longer has the standing from which that was made.
 func (c *Cluster) WriteRecord(ctx context.Context, shard keyspace.Shard, was Standing, next protocol.Record) error {
+	return c.WriteRecordAt(ctx, "", shard, was, next)
+}
+
+// WriteRecordAt is WriteRecord, which also fails unless the records still have a home, if one is given.
+func (c *Cluster) WriteRecordAt(ctx context.Context, home placement.HomeID, shard keyspace.Shard, was Standing, next protocol.Record) error {
 	if err := c.View().disputed(); err != nil {
 		return err
 	}
 	return c.writeRecord(ctx, shard, func(is Standing, line stamp) (storedRecord, error) {
 		switch {
-		case !reflect.DeepEqual(is, was):
+		case !reflect.DeepEqual(is, was), home != "" && home != c.state.records.homeID():
 			return storedRecord{}, ErrRecordChanged
 		case next.Count <= was.Record.Count:
 			return storedRecord{}, fmt.Errorf("%w: a record's count must rise", ErrInvalid)

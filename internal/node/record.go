@@ -10,6 +10,7 @@ import (
 	"github.com/freshet/freshet/internal/keeper"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/postgres/probe"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -38,10 +39,15 @@ func (r *runner) ReadRecord(sent clock.Instant) {
 // WriteRecord implements keeper.Recording.
 func (r *runner) WriteRecord(next protocol.Record) {
 	was := standingOf(r.told)
+	// A keeper that has yet to hear of a new home takes its partner's locks for another cluster's.
+	var home placement.HomeID
+	if seen := r.accompaniedAt.Load(); seen != nil && (next.Contested && !was.Record.Contested || next.Doubted && !was.Record.Doubted) {
+		home = seen.Present()
+	}
 	r.workers.Go(func() {
 		err := r.node.confirmMembers(r.ctx, was, next)
 		if err == nil {
-			err = r.node.cluster.WriteRecord(r.ctx, r.shard, was, next)
+			err = r.node.cluster.WriteRecordAt(r.ctx, home, r.shard, was, next)
 		}
 		r.do(func(now clock.Instant) {
 			r.takeRecord(now, r.node.cluster.View())
@@ -56,7 +62,11 @@ func (r *runner) company(ctx context.Context, claim *probe.Claim, prober *probe.
 		return origin.Alone, nil
 	}
 	homes := r.node.cluster.Homes()
-	return claim.Exchange(ctx, prober, homes.IDs, r.record().Believed() && homes.InForce)
+	company, err := claim.Exchange(ctx, prober, homes.IDs, r.record().Believed() && homes.InForce)
+	if company != origin.Alone {
+		r.accompaniedAt.Store(homes)
+	}
+	return company, err
 }
 
 // takeRecord gives the keeper a view's record, unless it has a later one. It reports whether the view has the keeper's

@@ -46,6 +46,8 @@ type runner struct {
 	catalog atomic.Pointer[origin.Catalog]
 	// streamFailure was logged last. A stream that cannot start is tried several times a second.
 	streamFailure atomic.Pointer[string]
+	// accompaniedAt is where the records were when a member last showed keepers of another home.
+	accompaniedAt atomic.Pointer[cluster.Homes]
 
 	mu     sync.Mutex
 	keeper *keeper.Keeper
