@@ -42,7 +42,8 @@ type Run struct {
 	Interlude      origin.Recovery   `codec:"ignorable" json:",omitempty"`
 	InterludeAfter origin.ServerTime `codec:"ignorable" json:",omitempty"`
 	// Named is how far a node is known to have served the log in its name. Changed is where it was seen to have a commit to a cached table, or its note.
-	Named, Changed wal.LSN `codec:"ignorable" json:",omitempty"`
+	// Fed is the last such commit that a feed brought in its name, which may be a successor's.
+	Named, Changed, Fed wal.LSN `codec:"ignorable" json:",omitempty"`
 }
 
 // Restored says that a dump had replaced the database's contents by a position of a run, and gave them a heritage. It is zero if none has.
@@ -74,8 +75,8 @@ func (r *Run) Is(other *Run) bool { return r.Booted == other.Booted && r.History
 // Learn takes in another account of the same run, and reports whether that had news.
 func (r *Run) Learn(other *Run) bool {
 	wrote, kept, held, safe, twin := r.Wrote, r.Kept, r.Held, r.Safe, r.Twin
-	restored, further := r.Restored, other.Named > r.Named || other.Changed > r.Changed
-	r.Named, r.Changed = max(r.Named, other.Named), max(r.Changed, other.Changed)
+	restored, further := r.Restored, other.Named > r.Named || other.Changed > r.Changed || other.Fed > r.Fed
+	r.Named, r.Changed, r.Fed = max(r.Named, other.Named), max(r.Changed, other.Changed), max(r.Fed, other.Fed)
 	r.Twin, r.Restored = max(twin, other.Twin), restored.Join(other.Restored)
 	if r.Recovery = cmp.Or(r.Recovery, other.Recovery); held < other.Held {
 		r.Recovery, r.NextXID = cmp.Or(other.Recovery, r.Recovery), other.NextXID

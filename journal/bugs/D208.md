@@ -41,3 +41,5 @@ There are new needless alarms: for a crash and a restart that no node saw with n
 The first and the last alarm are [U302](U302.md). The reader's is seed 31001175 in `TestSeedsOfOpenBugs`, which is expected to fail. It needs no lost node: it is enough that no replica is seen to run through the restart.
 Two histories give a token of run A at 150, and a database in which B began at 100. In one A restarted at 100, and a replica brought the node B's log. In the other A wrote 150, and a copy from 100 was restored.
 To tell them apart, a node must learn from the replica whose log it serves, before it answers. The replica's copy of the notes shows that only once B has written, and a fill can be ahead of any probe. That was not built.
+The likelier way is for keepers to pass on no log from a replica whose connection the primary has not accounted for. Fills would then have to name that connection too, and `Named` could go.
+In 1,500 new seeds each it showed 3 times after an uneven crash and 4 times among restarts, besides those that the judge allows.

@@ -55,8 +55,8 @@ type Progress struct {
 	Twin               wal.LSN
 	Idle               protocol.Idle
 	NextXID            origin.XID
-	// Named and Changed are as in protocol.Run.
-	Named, Changed wal.LSN
+	// Named, Changed and Fed are as in protocol.Run.
+	Named, Changed, Fed wal.LSN
 }
 
 type run struct {
@@ -72,21 +72,25 @@ type run struct {
 	hearsay bool
 	// Tokens from before since are not its own, but from when the same server had another database in this one's place.
 	since wal.LSN
-	// The notes do not show its log to survive from unnoted on, unless that is zero.
+	// The notes do not show its log to survive from unnoted on, unless that is zero. With broken, nor can a successor have written all that was served in its name.
 	unnoted wal.LSN
+	broken  bool
 	// A dump has replaced what it wrote before floor.
 	floor wal.LSN
 }
 
 // Advance notes news of the current run.
 func (g *Lineage) Advance(progress Progress) {
-	progress.Named, progress.Changed = g.progress.Named, g.progress.Changed
+	progress.Named, progress.Changed, progress.Fed = g.progress.Named, g.progress.Changed, g.progress.Fed
 	g.progress = progress
 }
 
 // Serve notes how far the node has served the log in the current run's name, and the feed's last commit.
 func (g *Lineage) Serve(reach wal.LSN, lastCommit origin.Landmark) {
-	if g.progress.Named = max(g.progress.Named, reach); lastCommit.Stamp != 0 && lastCommit.Through <= g.progress.Held {
+	if g.progress.Named = max(g.progress.Named, reach); lastCommit.Stamp == 0 {
+		return
+	}
+	if g.progress.Fed = max(g.progress.Fed, lastCommit.Through); lastCommit.Through <= g.progress.Held {
 		g.progress.Changed = max(g.progress.Changed, lastCommit.Through)
 	}
 }
@@ -213,6 +217,7 @@ func (g *Lineage) edit() {
 	current := &g.runs[len(g.runs)-1]
 	current.Twin, current.NextXID = max(current.Twin, g.progress.Twin), g.progress.NextXID
 	current.Named, current.Changed = max(current.Named, g.progress.Named), max(current.Changed, g.progress.Changed)
+	current.Fed = max(current.Fed, g.progress.Fed)
 	if g.progress.Idle.Through > current.Idle.Through {
 		current.Idle = g.progress.Idle
 	}
@@ -277,7 +282,7 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 		g.notes = nil
 	}
 	g.edit()
-	g.segmentBytes, g.progress.Named, g.progress.Changed = next.Segment, 0, 0
+	g.segmentBytes, g.progress.Named, g.progress.Changed, g.progress.Fed = next.Segment, 0, 0, 0
 	current := run{Run: protocol.Run{Booted: next.Booted, History: g.history, Start: next.Start(g.history), Wrote: whole, Kept: whole},
 		name: token.IncarnationOf(next.Booted), member: next.Member}
 	if old := g.replaced; old != nil && g.upgrades(old, next) {
@@ -291,7 +296,8 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 	g.runs = slices.DeleteFunc(g.runs, func(r run) bool {
 		if r.Is(&current.Run) {
 			current.Start, current.Twin, current.Restored, current.Recovery = current.Start.Min(r.Start), r.Twin, r.Restored, r.Recovery
-			current.Named, current.Changed = r.Named, r.Changed
+			current.Named, current.Changed, current.Fed = r.Named, r.Changed, r.Fed
+			current.Interlude, current.InterludeAfter = r.Interlude, r.InterludeAfter
 		}
 		return r.Is(&current.Run)
 	})

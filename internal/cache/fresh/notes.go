@@ -111,19 +111,26 @@ func (g *Lineage) measureNotes() {
 	for i := range len(g.runs) - 1 {
 		r := &g.runs[i]
 		end := wal.Never
+		r.broken = false
 		switch n := g.noteOf(r.name); {
 		case r.History.System != g.history.System && !g.upgraded(r):
 		case n >= 0:
 			end = g.notedEnd(n)
+			r.broken = n+1 < len(g.notes) && end < g.notes[n+1].Began
 		case r.Start.Replayed < max(g.notes[0].Began, g.notes[0].GuardedFrom):
 			continue // It is older than they are, or needed none.
-		case r.HasWritten() || !r.seenToItsEnd(&g.runs[i+1]):
-			end = r.Start.Replayed
+		case r.HasWritten() || g.lacksWriter(r) || !r.seenToItsEnd(&g.runs[i+1]):
+			end, r.broken = r.Start.Replayed, g.lacksWriter(r)
 		}
 		if r.unnoted = 0; end < r.shared {
 			r.unnoted = end + 1
 		}
 	}
+}
+
+// lacksWriter reports whether a commit came in a run's name, and no run with a note began between that one's start and the commit.
+func (g *Lineage) lacksWriter(r *run) bool {
+	return r.Start.Resumed < r.Fed && r.Fed <= r.shared && !slices.ContainsFunc(g.notes, func(n origin.Note) bool { return r.Start.Replayed <= n.Began && n.Began < r.Fed })
 }
 
 // seam returns where the log ends that a writer's part of the run can stand for, or else a node's. A node's may be of a successor's log:
@@ -139,7 +146,7 @@ func (r *run) seam(exact bool) wal.Seam {
 	}
 	if exact {
 		return wrote
-	} else if wrote.Lacks(r.Changed) {
+	} else if r.broken || wrote.Lacks(r.Changed) {
 		return r.Kept.Min(wrote)
 	}
 	return r.Kept.Min(wal.Seam{Replayed: max(wrote.Replayed, r.Named), Resumed: max(wrote.Resumed, r.Named)})

@@ -39,3 +39,26 @@ func TestARunsOwnPromotionExplainsNoLaterRecovery(t *testing.T) {
 		t.Errorf("its write has fate %d", got)
 	}
 }
+
+// A replica brings the node a commit at 300, which no probe of the primary covers.
+func TestAReadInARunsNameIsKeptOnlyIfTheNotesHaveAWriterForIt(t *testing.T) {
+	history := wal.History{System: 1, Timeline: 1}
+	fateWith := func(notes ...origin.Note) fate {
+		v := viewAfter(begins(history, protocol.Incarnation{Booted: secondRun, Resumed: 100}, 150),
+			func(v *View) { v.Lineage.Serve(300, origin.Landmark{Through: 300, Stamp: 1}) },
+			begins(history, protocol.Incarnation{Booted: thirdRun, Resumed: 5000}, 9000), noted(notes...), advances(Progress{Held: 9000, Seen: arrival}))
+		v.Horizon = arrival
+		got, _ := v.judge(&token.Part{Incarnation: token.IncarnationOf(secondRun), Position: wal.Position{Timeline: 1, LSN: 300}}, arrival)
+		return got
+	}
+	first, own, successor := origin.Note{Booted: firstRun}, origin.Note{Booted: secondRun, Began: 100}, origin.Note{Booted: unseenRun, Began: 200}
+	if got := fateWith(first, own, origin.Note{Booted: unseenRun, Began: 4000, Interlude: 7}); got != lost {
+		t.Errorf("after a restore from the run's middle: fate %d", got)
+	}
+	if got := fateWith(first); got != lost {
+		t.Errorf("after a restore from before the run: fate %d", got)
+	}
+	if a, b := fateWith(first, own, successor), fateWith(first, successor); a != familiar || b != familiar {
+		t.Errorf("after restarts: fates %d and %d", a, b)
+	}
+}
