@@ -13,7 +13,7 @@ A run that nodes had seen to its end was taken to need no note, even if they had
 [Recorded tokens](../recorded-tokens.md) do not depend on that. For the others: a run that was seen to write needs a note. Its own note also says where it began.
 
 ## Cost
-A needless alarm for the readers of a run whose only write was a `COMMIT PREPARED`.
+A needless alarm for the readers of a run whose only commit in the feed made no note: a `COMMIT PREPARED`, or by our reading a transaction on other tables that is large enough to be streamed.
 
 ## Test
 `TestARestoreToBeforeARunThatANodeKnewIsReported` has both kinds of token, and fails without the fix.
