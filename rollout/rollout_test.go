@@ -334,3 +334,17 @@ func TestReplicasThatHaveCaughtUpForOneLagHaveNotForALongerOne(t *testing.T) {
 		t.Errorf("the short lag leads to the %s, and the long one to the %s", got, other)
 	}
 }
+
+func TestALossThatNoNodeJudgedIsReportedOnceThoughAPollBringsItBack(t *testing.T) {
+	const ofEarlierRun = "f1.0.100001.3753688897.16b3748"
+	fake, r := start(t, rollout.Options{})
+	fake.Client.Close()
+	session, _ := fake.Client.ResumeSession(ofEarlierRun)
+	ctx := freshet.WithSession(t.Context(), session)
+	for _, want := range []error{freshet.ErrWriteLost, nil} {
+		if _, err := rollout.Get(ctx, r, "trips:1", server); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+		token.InsidesFrom(ctx).Session.Return(token.Sent{}, ofEarlierRun)
+	}
+}
