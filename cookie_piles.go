@@ -114,10 +114,10 @@ func (p *pile) join(text string, had map[string]string) (_ *batch, due time.Time
 
 // cookies returns their values by name.
 func (b *batch) cookies() map[string]string {
-	if b.text == "" {
-		return nil
-	}
 	cookies := map[string]string{}
+	if b.text == "" {
+		return cookies
+	}
 	for _, value := range token.Split(b.text, maxCookieBytes) {
 		if onlySeen(value) {
 			cookies[cookieName(value)] = value // which other processes' responses may share

@@ -1,6 +1,7 @@
 package freshet
 
 import (
+	"cmp"
 	"maps"
 	"net/http"
 	"slices"
@@ -24,6 +25,9 @@ const (
 	cookieLife = 400 * 24 * time.Hour
 	// maxRemovals leaves the rest to later responses. Nginx passes on none with over 4 KB of headers, so then no cookie would ever go.
 	maxRemovals = 16
+	// maxOutdated is how many positions that the session has done with may stay beside others.
+	maxOutdated = 56
+	maxPassed   = 8
 )
 
 // CookieMiddleware is Middleware for browsers: it also keeps the session in cookies, so pages need
@@ -64,6 +68,7 @@ func (w *tokenWriter) replaceCookies(text string) {
 	outdated := maps.Clone(w.cookies)
 	delete(outdated, recentCookie) // That one only expires, since a later response may have renewed it.
 	var positions, reports []string
+	reporting := false
 	for _, part := range parts {
 		spelled := partText(part)
 		switch {
@@ -73,7 +78,7 @@ func (w *tokenWriter) replaceCookies(text string) {
 				w.setCookie(name, spelled, token.ReportLife)
 			}
 			if part.IsReport() {
-				reports = append(reports, name)
+				reports, reporting = append(reports, name), reporting || w.cookies[name] == ""
 			}
 		case !part.OfDirectRead():
 			positions = append(positions, spelled)
@@ -82,20 +87,20 @@ func (w *tokenWriter) replaceCookies(text string) {
 		}
 	}
 
-	unsaved := positions
-	for name, value := range outdated {
-		if saved := strings.Split(value, ","); onlySeen(value) && len(except(saved, positions)) == 0 {
-			unsaved = except(unsaved, saved)
-			delete(outdated, name)
-		}
+	// What the request had is saved apart from what is new, so that overlapping responses save it alike.
+	carried := stillCurrent(outdated, positions)
+	moved := carried
+	if !reporting { // Otherwise an outdated position could be reported next.
+		moved = spare(outdated, carried)
 	}
 	var next batch
-	if len(unsaved) > 0 {
+	if unsaved := except(positions, carried); len(unsaved) > 0 {
 		value := strings.Join(unsaved, ",")
 		// A pile from before a loss was reported could bring that back.
 		next = piles.of(browserOf(w.request, value)+strings.Join(reports, ",")).add(value, w.cookies)
 	}
-	cookies := next.cookies()
+	cookies := (&batch{text: strings.Join(moved, ",")}).cookies()
+	maps.Copy(cookies, next.cookies())
 	for name, value := range cookies {
 		w.setCookie(name, value, cookieLife)
 	}
@@ -103,6 +108,52 @@ func (w *tokenWriter) replaceCookies(text string) {
 	for _, name := range removals[:min(len(removals), maxRemovals)] {
 		http.SetCookie(w, &http.Cookie{Name: name, Path: "/", MaxAge: -1})
 	}
+}
+
+// stillCurrent returns the highest positions of reads in some cookies, less those that the session has shed. If
+// it has passed many, it leaves those out too, or the response could be too long.
+func stillCurrent(cookies map[string]string, positions []string) []string {
+	var had string
+	for _, value := range cookies {
+		if joined, err := token.Join(had, value); err == nil {
+			had = joined
+		}
+	}
+	held, _ := token.Parse(nil, []byte(strings.Join(positions, ","))) // A session's own token is well formed.
+	had = token.Without(had, func(old *token.Part) bool {
+		return !onlySeen(partText(*old)) || !slices.ContainsFunc(held, func(now token.Part) bool {
+			return now.Shard == old.Shard && now.Position.LSN >= old.Position.LSN && len(token.Compact([]token.Part{now, *old})) == 1
+		})
+	})
+	current := strings.FieldsFunc(had, func(r rune) bool { return r == ',' })
+	if passed := except(current, positions); len(passed) > maxPassed {
+		return except(current, passed)
+	}
+	return current
+}
+
+// spare takes the cookies that are worth keeping out of a set, and returns the positions that those lack.
+// To replace a cookie as soon as one of its positions is outdated would have each process repeat the others.
+func spare(cookies map[string]string, positions []string) (unsaved []string) {
+	reliable := positions
+	waste := map[string]float64{}
+	for name, value := range cookies {
+		saved := strings.Split(value, ",")
+		waste[name] = float64(len(except(saved, reliable))) / float64(len(saved))
+	}
+	var kept, removed []string
+	allowed := maxOutdated
+	for _, name := range slices.SortedFunc(maps.Keys(cookies), func(a, b string) int { return cmp.Or(cmp.Compare(waste[a], waste[b]), cmp.Compare(a, b)) }) {
+		saved := strings.Split(cookies[name], ",")
+		if outdated := except(saved, reliable); len(outdated) < len(saved) && len(outdated) <= allowed && onlySeen(cookies[name]) {
+			allowed, kept, reliable = allowed-len(outdated), append(kept, saved...), except(reliable, saved)
+			delete(cookies, name)
+		} else {
+			removed = append(removed, saved...)
+		}
+	}
+	// If two cookies have a position, an overlapping response may remove the one that this keeps.
+	return except(positions, except(kept, removed))
 }
 
 func (w *tokenWriter) setCookie(name, value string, life time.Duration) {
@@ -115,10 +166,14 @@ func (w *tokenWriter) setCookie(name, value string, life time.Duration) {
 // onlySeen reports whether a response can rely on a cookie that another may remove. It cannot on a
 // position that a node may lower, such as a writer's: see token.Session.
 func onlySeen(text string) bool {
-	parts, _ := token.Parse(nil, []byte(text)) // A malformed token has no position.
-	return !slices.ContainsFunc(parts, func(part token.Part) bool { return !part.Seen() || part.Incarnation == 0 })
+	parts, err := token.Parse(nil, []byte(text))
+	return err == nil && !slices.ContainsFunc(parts, func(part token.Part) bool { return part.Exact || part.Open() || part.Incarnation == 0 })
 }
 
 func except(all, some []string) []string {
-	return slices.DeleteFunc(slices.Clone(all), func(s string) bool { return slices.Contains(some, s) })
+	some = slices.Sorted(slices.Values(some))
+	return slices.DeleteFunc(slices.Clone(all), func(s string) bool {
+		_, found := slices.BinarySearch(some, s)
+		return found
+	})
 }

@@ -215,3 +215,24 @@ func TestASlowResponseLeavesNoNoteThatItsProcessKnewBefore(t *testing.T) {
 		t.Errorf("the browser has the notes %s", mark)
 	}
 }
+
+func TestSeveralProcessesDoNotEachRepeatWhatABrowserHolds(t *testing.T) {
+	for _, shardsEach := range []int{1, 4, 8} {
+		synctest.Test(t, func(t *testing.T) {
+			b, want, random := newBrowser("ana"), positions(seenLog, 0, 64, 0), mathrand.New(mathrand.NewPCG(1, 0))
+			b.receive(gaining(t, b.request(), want))
+			for round := 1; round < 50; round++ {
+				request := b.request()
+				if size := len(request.Header.Get("Cookie")); size > nginxLineBytes || b.token() != want {
+					t.Fatalf("with %d shards a response, round %d has %d bytes of cookies: %.200s", shardsEach, round, size, b.token())
+				}
+				for process := range 6 {
+					gained := positions(seenLog, random.IntN(65-shardsEach), shardsEach, 6*round+process)
+					request.Header.Set("User-Agent", fmt.Sprint(b.agent, process)) // so that each has its own pile
+					b.receive(gaining(t, request, gained))
+					want = token.Merge(want, gained)
+				}
+			}
+		})
+	}
+}

@@ -15,10 +15,14 @@ Each response sets a cookie of a new name with its whole token, and nothing boun
 Now no name gets two sets of positions, and the merging that a browser cannot do is done in the process. It remembers for 5 s what it has sent a browser and not had back. Each new cookie has all of that, and removes the last eight.
 With a cookie for each response, a burst that arrives in any order would leave one in nine, each nearly whole. So responses leave in batches, 50 ms apart, and a batch has one cookie.
 
+A cookie of reads stays while some of its positions are current, up to 56 outdated ones in all. At first any outdated position had it replaced, and six processes that each repeated a token of 64 shards passed 8 KB at once.
+The test of that, `TestSeveralProcessesDoNotEachRepeatWhatABrowserHolds`, then lost a position: of two cookies that had it, each response removed the one that the other relied on. So a response sets every current position of each cookie that it removes.
+Those have a cookie of their own, which overlapping responses name alike.
+
 A browser is known by its address, agent and other cookies. If it has none, only positions on the same logs are merged, so a stranger's shard never enters its token.
 
 Two other ways to be locked out were found meanwhile. Nginx answers 502 to over 4 KB of headers. A cookie for each part passed that at about 20 shards, and so did the removal of 50 cookies, which therefore never went.
-A response now has one cookie of positions and at most 16 removals, and does not repeat a long token in its header.
+A response now has up to two cookies of positions and at most 16 removals, and does not repeat a long token in its header.
 
 ## Still open
 Processes do not know of each other. Two of them that get the same request and see positions 100 and 200 must use two names, or the order of their responses decides which is left. So n of them leave n cookies.
