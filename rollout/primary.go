@@ -49,6 +49,9 @@ type primary struct {
 	securing inquiry[bool]
 	// noQuorum is its last word on that, which stands while it is down.
 	noQuorum atomic.Bool
+	// The nodes have said that no failover can lose the log of settled. Settling spaces such questions.
+	settled  atomic.Pointer[run]
+	settling atomic.Bool
 
 	// It shows every commit that was logged before shown.
 	shown atomic.Pointer[time.Time]

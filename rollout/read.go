@@ -119,6 +119,7 @@ func (r read[Answer]) get(ctx context.Context, s *session, strict bool) (row fre
 }
 
 func (r read[Answer]) fallBack(ctx context.Context, s *session, failure error) (Answer, error) {
+	r.nodesRefused.Store(new(time.Now()))
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
 	nodes := r.settle(asking, r.key, r.primaries.own(ctx, s.held.Text))

@@ -56,8 +56,8 @@ type Rollout struct {
 	shadow    *shadow
 	// served is a key that Freshet has lately answered.
 	served atomic.Pointer[string]
-	// probeFailed is when no node last answered a question that a read can do without.
-	probeFailed atomic.Pointer[time.Time]
+	// These are when no node last answered a question about parts, and when one last refused to.
+	nodesGone, nodesRefused atomic.Pointer[time.Time]
 
 	fromQuery, fromFreshet, fellBack, failed atomic.Uint64
 }

@@ -348,3 +348,12 @@ func TestALossThatNoNodeJudgedIsReportedOnceThoughAPollBringsItBack(t *testing.T
 		token.InsidesFrom(ctx).Session.Return(token.Sent{}, ofEarlierRun)
 	}
 }
+
+func TestAQueryDoesNotHideALossThatOnlyTheNodesKnowOf(t *testing.T) {
+	fake, r := start(t, rollout.Options{})
+	fake.Fail("trips:1", freshet.ErrWriteLost)
+	session, _ := fake.Client.ResumeSession(written)
+	if _, err := rollout.Get(freshet.WithSession(t.Context(), session), r, "trips:1", server); !errors.Is(err, freshet.ErrWriteLost) {
+		t.Errorf("got %v", err)
+	}
+}

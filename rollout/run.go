@@ -23,7 +23,7 @@ type run struct {
 	flushed     wal.LSN
 	at          time.Time
 
-	// contents changes when a dump is restored over the database. The log from knownFrom on is of these contents.
+	// contents changes when a dump is restored over the database or a cached table. The log from knownFrom on is of these contents.
 	// Replaced says that this process had known others.
 	contents  int64
 	knownFrom wal.LSN
@@ -32,7 +32,8 @@ type run struct {
 
 const runSQL = `SELECT id, coalesce(badge, 0), (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint,
   ('x' || pg_walfile_name('0/1'))::bit(32)::bigint, (pg_current_wal_insert_lsn() - '0/0')::bigint, (pg_current_wal_flush_lsn() - '0/0')::bigint,
-  epoch, coalesce(freshet.database_id(), 0)::bigint, 'freshet.badge'::regclass::oid::bigint
+  epoch, coalesce(freshet.database_id(), 0)::bigint, 'freshet.badge'::regclass::oid::bigint + (SELECT coalesce(sum(c.oid::bigint), 0)::bigint
+    FROM freshet.tables t JOIN pg_namespace n ON nspname = t.schema, LATERAL (SELECT oid FROM pg_class WHERE relname = t.name AND relnamespace = n.oid OFFSET 0) c)
 FROM freshet.shard LEFT JOIN freshet.badge b ON b.shard = id`
 
 func (p *primary) askRun(ctx context.Context) (_ run, err error) {
@@ -62,12 +63,13 @@ func (p *primary) askRun(ctx context.Context) (_ run, err error) {
 	return now, nil
 }
 
-// present asks the primary now, unless that has fallen silent.
+// present asks the primary now. It waits only briefly for one that has fallen silent.
 func (p *primary) present(ctx context.Context) (run, error) {
-	if p.running.failed.Load() && p.running.overdue() {
-		return run{}, context.DeadlineExceeded
+	wait := bound
+	if p.running.failed.Load() {
+		wait = lookInterval
 	}
-	ctx, cancel := context.WithTimeout(ctx, bound)
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	return p.running.since(ctx, time.Now())
 }

@@ -155,9 +155,10 @@ func nodesAreGone(err error) bool {
 func (s *session) confirm(ctx context.Context, key string, parts []token.Part) error {
 	orphans, unanswered := s.primaries.orphans(ctx, parts)
 	if len(orphans) == 0 && unanswered == nil {
-		if orphans = s.restored(ctx, key, parts); len(orphans) == 0 {
+		if !s.calledLost(ctx, key, parts) {
 			return nil
 		}
+		orphans = parts
 	}
 	// The nodes may now drop a part that a replica still lacks.
 	s.note(token.FromPrimary)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/freshet/freshet"
@@ -30,9 +31,17 @@ func (s *session) witnessed(ctx context.Context, key string, query func() error)
 	}
 	earlier, _ := token.Parse(nil, []byte(s.held.Text)) // A session's own token is well formed.
 	earlier = slices.DeleteFunc(earlier, func(part token.Part) bool { return !part.Queried() })
-	s.drop(slices.DeleteFunc(slices.Clone(earlier), func(part token.Part) bool { return !s.primaries.outlasted(part) }))
+	s.drop(slices.DeleteFunc(slices.Clone(earlier), func(part token.Part) bool { return !s.outlasted(ctx, key, part) }))
 	if p == nil {
 		return s.witnessByNodes(ctx, key, earlier, errNoOwner)
+	}
+	// A shard takes a bucket at a higher epoch than its former owner had.
+	former := slices.DeleteFunc(slices.Clone(earlier), func(part token.Part) bool {
+		return int(part.Shard) == p.shard || part.Epoch >= before.epoch || !s.primaries.moved(part)
+	})
+	if s.calledLost(ctx, key, former) {
+		s.tokens.Forget(s.held, s.without(former))
+		return fmt.Errorf("rollout: %w: the key's bucket has changed owners", freshet.ErrWriteLost)
 	}
 	earlier = slices.DeleteFunc(earlier, func(part token.Part) bool { return int(part.Shard) != p.shard || before.disowns(part) })
 	present, err := p.present(ctx)
@@ -53,7 +62,8 @@ func (s *session) witnessed(ctx context.Context, key string, query func() error)
 func (s *session) judge(ctx context.Context, key string, witnesses []token.Part, present run) error {
 	orphans := slices.DeleteFunc(slices.Clone(witnesses), present.has)
 	if len(orphans) == 0 {
-		if orphans = s.restored(ctx, key, witnesses); len(orphans) == 0 {
+		orphans = slices.DeleteFunc(witnesses, func(part token.Part) bool { return part.Position.LSN >= present.knownFrom })
+		if !s.calledLost(ctx, key, orphans) {
 			return nil
 		}
 	}
@@ -106,37 +116,67 @@ func (r *Rollout) probe(ctx context.Context, key string, parts []token.Part) ([]
 	if err != nil {
 		return nil, err
 	}
-	_, err = probe.GetStrict(ctx, key)
+	if _, err = probe.GetStrict(ctx, key); nodesAreGone(err) && ctx.Err() == nil {
+		r.nodesGone.Store(new(time.Now()))
+	} else if freshet.Retryable(err) {
+		r.nodesRefused.Store(new(time.Now()))
+	}
 	kept, _ := token.Parse(nil, []byte(probe.Token())) // A session's own token is well formed.
 	return kept, err
 }
 
-// restored returns the parts from before this process first heard their primaries, if the nodes call one lost.
-// A dump that was restored before then has left the run and the log as they were.
-func (r *Rollout) restored(ctx context.Context, key string, parts []token.Part) []token.Part {
-	early := slices.DeleteFunc(slices.Clone(parts), func(part token.Part) bool {
-		return part.Open() || part.Position.LSN >= r.primaries.shards[part.Shard].runs.last().knownFrom
-	})
-	if failed := r.probeFailed.Load(); len(early) == 0 || failed != nil && time.Since(*failed) < spread {
-		return nil
+// calledLost reports whether the nodes call one of some parts lost, though their primaries vouch for them. Only nodes know of a seizure,
+// or of a dump that was restored before this process began. A query must outlive Freshet, so any other outcome counts as no.
+func (r *Rollout) calledLost(ctx context.Context, key string, parts []token.Part) bool {
+	if len(parts) == 0 || lately(&r.nodesGone) {
+		return false
 	}
-	_, err := r.probe(ctx, key, early)
-	if nodesAreGone(err) {
-		r.probeFailed.Store(new(time.Now()))
+	if lately(&r.nodesRefused) {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, shortWait)
+		defer cancel()
 	}
-	if errors.Is(err, freshet.ErrWriteLost) {
-		return early
-	}
-	return nil
+	_, err := r.probe(ctx, key, parts)
+	return errors.Is(err, freshet.ErrWriteLost)
 }
 
-// outlasted reports whether a primary still had a witness when the replicas must have had it too.
-func (ps *primaries) outlasted(witness token.Part) bool {
+func lately(event *atomic.Pointer[time.Time]) bool {
+	at := event.Load()
+	return at != nil && time.Since(*at) < spread
+}
+
+// moved reports whether a witness's shard may have given up buckets since.
+func (ps *primaries) moved(witness token.Part) bool {
 	if int(witness.Shard) >= len(ps.shards) {
 		return false
 	}
-	rs := &ps.shards[witness.Shard].runs
-	first, known := rs.first(witness)
-	last := rs.last()
-	return known && last.has(witness) && witness.Position.LSN >= last.knownFrom && last.at.Sub(first.at) > rs.lag
+	p := ps.shards[witness.Shard]
+	last := p.runs.last()
+	return !last.disowns(witness) && (last.epoch != witness.Epoch || p.running.failed.Load())
+}
+
+// outlasted reports whether a witness may leave the token. That is for the nodes to say, which are asked about one old position of each shard, for all sessions.
+func (r *Rollout) outlasted(ctx context.Context, key string, witness token.Part) bool {
+	if int(witness.Shard) >= len(r.primaries.shards) {
+		return false
+	}
+	p := r.primaries.shards[witness.Shard]
+	old, known := p.runs.first(witness)
+	if last := p.runs.last(); !known || !last.continues(old) || last.epoch != witness.Epoch || witness.Position.LSN < last.knownFrom || last.at.Sub(old.at) <= bound {
+		return false
+	}
+	if settled := p.settled.Load(); settled != nil && settled.has(witness) || r.share.now() < Ready && lately(&r.nodesGone) {
+		return true
+	}
+	if !p.settling.Swap(true) {
+		go func() {
+			defer time.AfterFunc(time.Second, func() { p.settling.Store(false) })
+			asked := old.witness(witness.Shard)
+			kept, err := r.probe(context.WithoutCancel(ctx), key, []token.Part{asked})
+			if err == nil && !slices.ContainsFunc(kept, func(part token.Part) bool { return part.Shard == asked.Shard && len(part.Key) == 0 }) {
+				p.settled.Store(&old)
+			}
+		}()
+	}
+	return false
 }

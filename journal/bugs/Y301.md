@@ -16,7 +16,7 @@ That left the clients with no `Rollout`, whose emptied token is the same as a ne
 
 - A session that was resumed or used, and has no notes, counts as having just read, in every store.
 - Any Go client goes on with the notes of a session that has them.
-- Other clients pass the notes to the nodes, which Go clients never do. A node drops the one that vouches for the rest.
+- Other clients pass the notes to the nodes, which Go clients never do. A node [spoils](Y407.md) the one that vouches for the rest.
 
 Two other ways were rejected. To compare each replica's answer with Freshet's would send it all the reads at any share. To ask the primary how late its replicas are would miss a cascading or disconnected one.
 
@@ -26,4 +26,4 @@ The first attempt took a new session for a used one, since making a note had all
 Those sessions' tokens always have a note. With `Options.Primaries`, a session behind the middleware asks the primary for its first `MaxLag`, and for good if its caller returns no token.
 
 ## Test
-`TestAReadBesideTheRolloutAlsoKeepsItsSessionOffTheReplicas`, `TestAQueryShowsAWriteThatOnlyAClientWithNoRolloutMadeAndRead` and `TestAReadByAServiceThatMakesNoNotesIsNoted`.
+`TestAReadBesideTheRolloutAlsoKeepsItsSessionOffTheReplicas`, `TestAQueryShowsAWriteThatOnlyAClientWithNoRolloutMadeAndRead` and `TestAReadByAServiceThatMakesNoNotesOutlastsAnOverlappingPoll`.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/freshettest"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/model/token"
@@ -200,4 +201,26 @@ func TestAQuerysPositionIsOfTheShardThatOwnsItsKey(t *testing.T) {
 			c.shards[parts[0].Shard].exec("SELECT freshet.token($1)", tripKey(id)) // It fails for another shard's key.
 		}
 	})
+}
+
+func TestASessionThatSawALostWriteOnAReplicaAfterTheFailoverIsTold(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, layout{schema: busySchema, tables: busyTables, store: pgtest.Options{Replicas: 2, Async: true}})
+	s := c.shards[0]
+	s.listed = s.listed[:2]
+	c.start(1)
+	c.awaitFresh()
+	check(t, s.CatchUp(t.Context()))
+	successor, ahead := s.Members[1], s.Members[2]
+	s.set(successor, "primary_conninfo", "")
+	s.await(successor, "SELECT NOT EXISTS (SELECT FROM pg_stat_wal_receiver)")
+	s.exec("UPDATE trips SET rev = 2 WHERE id = 1")
+	s.await(ahead, "SELECT rev = 2 FROM trips WHERE id = 1")
+	s.Primary().Kill()
+	pgtest.Exec(t, successor, "SELECT pg_promote()")
+
+	app, ctx := applicationOn(t, successor), freshet.WithSession(t.Context(), c.client.NewSession())
+	reads := app.process(t, c.client, rollout.Options{Share: rollout.Ready})
+	got := versions(ctx, t, 1, reads, applicationOn(t, ahead)) + " " + versions(ctx, t, 1, reads, app)
+	knownbug.Expect(t, "Y406", knownbug.ByChance(complain(got != "2 1", "the session got the older row with no error")))
 }

@@ -204,8 +204,8 @@ func (t *session) text(l *Layout, dst []byte) []byte {
 	kept := t.parts[:0]
 	for i := range t.parts {
 		part := &t.parts[i]
-		if part.IsSalt() {
-			continue
+		if part.SpoilSalt() {
+			t.changed = true
 		}
 		// What an open part stands for was committed before the node first saw it.
 		if part.Unread() && !l.alien(part) && !l.aliens.recent(part, t.read.Arrived) {

@@ -38,8 +38,12 @@ const (
 
 // salt has a random number in place of a time. It tells apart two sessions whose other notes are the same.
 //
-// It also says that the notes tell of all the session's reads. So a node, which sees notes only from a client that makes none, drops it.
-const salt = reported + 1
+// It also says that the notes tell of all the session's reads. So a node, which sees notes only from a client that makes none, spoils it.
+// To drop it would not do, since an overlapping response could bring it back.
+const (
+	salt = reported + 1 + iota
+	spoiled
+)
 
 // Notes has the time of each source's last answer, or zero.
 type Notes [CaughtUp + 1]time.Time
@@ -110,7 +114,7 @@ func (s *Session) past() Past {
 	switch {
 	case s.reads == 0 && s.text() == "" && (s.held == nil || len(s.held.notes) == 0):
 		return Unused
-	case s.held != nil && slices.ContainsFunc(s.held.notes, isSalt):
+	case s.held != nil && s.held.highest(salt) > s.held.highest(spoiled):
 		return Noted
 	}
 	return Unknown
@@ -153,7 +157,7 @@ func (s *Session) note(name Incarnation, at time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if past := s.past(); past != Noted {
-		s.holdings().addNotes(newNote(noteName(0, salt), time.UnixMilli(rand.Int64N(int64(unread)))))
+		s.holdings().addNotes(newNote(noteName(0, salt), time.UnixMilli(int64(s.holdings().highest(spoiled))+1+rand.Int64N(1<<30))))
 		if past == Unknown {
 			s.held.addNotes(newNote(noteName(0, FromPrimary), at))
 		}
@@ -195,20 +199,26 @@ func (n *Noting) Note(s *Session) {
 	}
 }
 
-// losesSalt reports whether a service that was sent one token, and answered with another, has read without making a note.
-func losesSalt(sent, next string) bool {
-	salted := func(text string) bool {
-		var h holdings
-		h.takeNotes(text)
-		return slices.ContainsFunc(h.notes, isSalt)
+func isSalt(p Part) bool { return p.IsNote() && p.source() == salt }
+
+// SpoilSalt makes a salt the note that it vouches for nothing, and reports whether the part was one.
+func (p *Part) SpoilSalt() bool {
+	was := isSalt(*p)
+	if was {
+		p.Incarnation = noteName(0, spoiled)
 	}
-	return salted(sent) && !salted(next)
+	return was
 }
 
-func isSalt(p Part) bool { return p.IsSalt() }
-
-// IsSalt reports whether a part is the note that vouches for the others.
-func (p *Part) IsSalt() bool { return p.IsNote() && p.source() == salt }
+// highest returns the number of the salt, or of the last that was spoiled.
+func (h *holdings) highest(of Source) (number wal.LSN) {
+	for _, note := range h.notes {
+		if note.source() == of {
+			number = max(number, note.Position.LSN)
+		}
+	}
+	return number
+}
 
 func newNote(name Incarnation, at time.Time) Part {
 	return Part{Shard: noteShard, Badge: keyspace.LeastBadge, Incarnation: name, Position: wal.Position{LSN: wal.LSN(at.UnixMilli())}, Key: []byte(NoKey)}

@@ -116,9 +116,6 @@ func (s *Session) Add(text string) error {
 
 // Return takes a token that has come over HTTP, in place of one from Carry. Unlike Add, it does not bring back a loss that was reported.
 func (s *Session) Return(sent Sent, next string) {
-	if losesSalt(sent.Text, next) {
-		s.NoteNow(0, FromPrimary)
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.held != nil || next != "" {

@@ -2,7 +2,6 @@ package token_test
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -163,15 +162,17 @@ func TestOnlyASessionWithAnUnknownPastIsAheadInEveryStore(t *testing.T) {
 	}
 }
 
-func TestAReadByAServiceThatMakesNoNotesIsNoted(t *testing.T) {
-	for _, dropsSalt := range []bool{false, true} {
-		s := new(token.Session)
+func TestAReadByAServiceThatMakesNoNotesOutlastsAnOverlappingPoll(t *testing.T) {
+	s := new(token.Session)
+	for range 3 {
 		s.NoteNow(0x9000, token.FromReplica)
-		sent := s.Carry()
-		parts, _ := token.Parse(nil, []byte(sent.Text))
-		s.Return(sent, string(token.Append(nil, slices.DeleteFunc(parts, func(p token.Part) bool { return dropsSalt && p.IsSalt() }))))
-		if notes, _ := s.Notes(0x9000, 0); notes[token.FromPrimary].IsZero() == dropsSalt {
-			t.Errorf("the salt was dropped: %t; the notes are %v", dropsSalt, notes)
+		poll, before := s.Carry(), s.Past()
+		parts, _ := token.Parse(nil, []byte(poll.Text))
+		for i := range parts {
+			parts[i].SpoilSalt()
+		}
+		if s = holding(t, string(token.Append(nil, parts))+","+poll.Text); before != token.Noted || s.Past() != token.Unknown {
+			t.Errorf("its past went from %d to %d", before, s.Past())
 		}
 	}
 }

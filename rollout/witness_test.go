@@ -1,0 +1,44 @@
+package rollout
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/freshettest"
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+func TestOnlyTheFirstQueryWaitsForASilentPrimary(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPrimaries([]Primary{func(ctx context.Context, _ string, _ ...any) error { <-ctx.Done(); return ctx.Err() }}, bound).shards[0]
+		for i := range 3 {
+			began := time.Now()
+			if _, err := p.present(t.Context()); err == nil || i > 0 && time.Since(began) > lookInterval {
+				t.Errorf("query %d got %v after %v", i, err, time.Since(began))
+			}
+			time.Sleep(2 * bound)
+		}
+	})
+}
+
+func TestAgeAloneTakesNoWitnessOutOfAToken(t *testing.T) {
+	fake := freshettest.New(t)
+	fake.Fail("trips:1", freshet.ErrRefused)
+	r := &Rollout{client: fake.Client, primaries: newPrimaries([]Primary{nil}, bound)}
+	r.share.set(Ready)
+	p, now := r.primaries.shards[0], run{incarnation: token.IncarnationOf(1), end: wal.Position{Timeline: 1, LSN: 100}, flushed: 100}
+	for _, age := range []time.Duration{time.Hour, 0} {
+		now.at = time.Now().Add(-age)
+		p.runs.add(now)
+	}
+	if r.outlasted(t.Context(), "trips:1", now.witness(0)) {
+		t.Error("it left before the nodes had settled it")
+	}
+	if p.settled.Store(&now); !r.outlasted(t.Context(), "trips:1", now.witness(0)) {
+		t.Error("it stays although they have")
+	}
+}
