@@ -13,7 +13,7 @@ An upgrade counted as whole if its log began a segment past the old one's end. `
 `pg_upgrade` freezes `template0` at the old cluster's next transaction id. If the nodes saw the old primary end a later one, the new cluster is no upgrade of it, and all its tokens are lost.
 
 ## Cost
-A copy is still missed if it has used as many ids by itself, or if no node saw the write.
+For a token with no record, a copy is still missed if it has used as many ids by itself, or if no node saw the write.
 
 ## Test
-`TestAnUpgradeOfAnOlderCopyIsReported` fails without the fix.
+`TestAnUpgradeOfAnOlderCopyIsReported` fails without the fix. `TestAnUpgradeOfAnOlderCopyIsReportedThoughNoNodeRan` shows that a recorded token needs no node.

@@ -11,10 +11,10 @@ Nodes kept each shard's list of unchecked tables. A table that the shard had nev
 
 ## Fix
 A shard's word counts only for the tables that it was asked about, and under the routing that they then had. A first fix went by their names alone. Those are also kept in etcd's record of owners, in an optional field that older nodes ignore.
-A shard that no node of the cluster has ever heard still stops no absence, as `TestSilenceNeitherBeginsNorEndsARefusalOfAbsences` demands.
+A shard with no word on record, as after a lone node's start or under def741c's record, at first still counted as checked, and a test showed its row read as absent. It now vouches for no table, unless it is known to have no bucket, as when it has just been added.
 
 ## Cost
-A new table's absent keys are refused until every shard has answered once.
+A new table's absent keys are refused until every shard has answered once. So are all tables' if a node without etcd starts while a shard is down.
 
 ## Test
-`TestATableThatIsAddedWhileAShardIsDownHasNoKnownAbsences`, and `TestAShardThatIsDownHasNotCheckedATableUnderItsNewRouting`. Both failed without the fix.
+`TestATableThatIsAddedWhileAShardIsDownHasNoKnownAbsences`, and `TestAShardThatIsDownHasNotCheckedATableUnderItsNewRouting`. Both failed without the fix, as does `TestNoRowIsAbsentWhileAShardHasNeverBeenHeard`.

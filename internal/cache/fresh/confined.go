@@ -21,7 +21,7 @@ import (
 //  3. A node that went only by what it had heard itself would call the row absent.
 //
 // So the cluster remembers each shard's last word, and that counts while the shard is unheard or silent. It does not
-// speak for a table that has been added or rerouted since.
+// speak for a table that has been added or rerouted since, and a shard with no last word vouches for none.
 
 // confinement is what a layout knows of that.
 type confinement struct {
@@ -85,7 +85,7 @@ func (l *Layout) findBreaches() {
 	if len(l.Facts) < 2 {
 		return
 	}
-	unconfined := make([][]string, len(l.Facts))
+	unconfined, unasked := make([][]string, len(l.Facts)), make([]bool, len(l.Facts))
 	for id, facts := range l.Facts {
 		if facts.Catalog != nil {
 			c.said[id] = facts.Catalog.Unconfined()
@@ -96,6 +96,7 @@ func (l *Layout) findBreaches() {
 			unconfined[id] = append(unconfined[id], l.remembered(id).Names()...)
 			known = append(known, strings.Fields(l.remembered(id).Known)...)
 		}
+		unasked[id] = len(known) == 0 && !l.isNew(keyspace.Shard(id))
 		for _, table := range c.tables {
 			if len(known) > 0 && !l.wasAsked(known, table.Name) {
 				unconfined[id] = append(unconfined[id], table.Name)
@@ -103,10 +104,17 @@ func (l *Layout) findBreaches() {
 		}
 	}
 	for _, table := range c.tables {
-		if found := breachesOf(table, unconfined); len(found) > 0 {
+		if found := breachesOf(table, unconfined, unasked); len(found) > 0 {
 			c.breaches, c.doubts = append(c.breaches, found...), append(c.doubts, found[0])
 		}
 	}
+}
+
+// isNew reports whether a shard is known to have no bucket, and to be no bucket's last releaser, as when it has just been added.
+func (l *Layout) isNew(id keyspace.Shard) bool {
+	return len(l.Owners.Buckets) > 0 && !slices.ContainsFunc(l.Owners.Buckets, func(o origin.Owner) bool {
+		return o.Latest.Epoch == 0 || o.Latest.Shard == id || o.Released.Epoch != 0 && o.Released.Shard == id
+	})
 }
 
 // wasAsked reports whether a shard's known tables include one, routed as it is by the first shard that is heard and confines it.
@@ -123,8 +131,8 @@ func (l *Layout) wasAsked(known []string, table string) bool {
 	})
 }
 
-// breachesOf is given the unconfined tables of each shard.
-func breachesOf(table config.Table, unconfined [][]string) (found []breach) {
+// breachesOf is given the unconfined tables of each shard, and whether nothing is known of it.
+func breachesOf(table config.Table, unconfined [][]string, unasked []bool) (found []breach) {
 	if table.Reference != nil {
 		return nil
 	}
@@ -136,6 +144,9 @@ func breachesOf(table config.Table, unconfined [][]string) (found []breach) {
 		if slices.Contains(names, table.Name) {
 			found = append(found, breach{keyspace.Shard(id), table.Name, fmt.Sprintf("shard %d may take rows of %s that belong on other shards, so none is known to be absent; "+
 				"run the output of freshet setup --shard %[1]d on its primary", id, table.Name)})
+		} else if unasked[id] {
+			found = append(found, breach{keyspace.Shard(id), table.Name, fmt.Sprintf("shard %d has not been heard to have only its own rows of %s, so none is known to be absent; "+
+				"bring that shard back", id, table.Name)})
 		}
 	}
 	return found

@@ -68,10 +68,21 @@ func TestWhichAbsencesAreRefused(t *testing.T) {
 	}
 }
 
+func TestOnlyAnAddedShardNeedsNoLastWord(t *testing.T) {
+	for owner, want := range []bool{false, true} {
+		k := nodeOfTable(config.Table{})
+		// This is all that an earlier release recorded.
+		k.Recall(origin.Owners{Buckets: []origin.Owner{{Latest: origin.Tenure{Shard: keyspace.Shard(owner), Epoch: origin.FirstEpoch}}}})
+		if k.refusesAbsences() != want {
+			t.Errorf("with every bucket on shard %d, absences are refused: %t", owner, !want)
+		}
+	}
+}
+
 func TestSilenceNeitherBeginsNorEndsARefusalOfAbsences(t *testing.T) {
 	witness, restarted, cutOff := nodeOfTable(config.Table{}), nodeOfTable(config.Table{}), nodeOfTable(config.Table{})
-	if restarted.refusesAbsences() {
-		t.Error("a shard that was never heard stops the others' absences")
+	if !restarted.refusesAbsences() {
+		t.Error("a shard that was never heard counts as checked")
 	}
 	later := noon.Add(time.Minute)
 	cutOff.hearTable(noon, 1, confined)
