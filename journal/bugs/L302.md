@@ -12,8 +12,11 @@ The second release had the first one's epoch, so the owner's take seemed to foll
 ## Fix
 If a shard still owns a bucket after a node has heard of another's later claim, the record of owners notes that. The other shards' earlier tokens are then lost for that bucket, as after a seizure.
 
+A test then showed the same with no node running, or a frozen one. So a take also records a digest of each bucket's rows, and nodes compare that with the release that it seems to follow.
+
 ## Cost
-Writes that the move did carry are reported too. The write is still acknowledged, and is not reported if no node saw both claims.
+Writes that the move did carry are reported too. The write is still acknowledged.
+If no node saw both claims, it is reported only if the take compared rows, and the second release has the first one's epoch, as when the restore undid just that move.
 
 ## Test
-`TestAWriteToAMovedBucketOnARestoredShardIsReported` fails without the fix.
+`TestAWriteToAMovedBucketOnARestoredShardIsReported` and `TestAWriteToAMovedBucketIsReportedThoughNoNodeSawTheRestore` fail without the fix.

@@ -51,3 +51,27 @@ func TestAWriteToAMovedBucketOnARestoredShardIsReported(t *testing.T) {
 	c.isToldOnce(loser, "trips:4", tripRow(4, 0))
 	c.reads(c.resume(kept).Get, "trips:8", tripRow(8, 1))
 }
+
+func TestAWriteToAMovedBucketIsReportedThoughNoNodeSawTheRestore(t *testing.T) {
+	variants(t, map[string]bool{"no node yet": false, "a frozen node": true}, func(t *testing.T, frozen bool) {
+		c := prepare(t, layout{shards: 2, settings: fourBuckets})
+		old, owner := c.shards[0], c.shards[1]
+		restore := old.snapshot(old.Primary())
+		owner.exec(old.release("{0}"))
+		kept := c.tokenOf(owner.Primary(), 8, 1)
+		resume := func() { c.start(1) }
+		if frozen {
+			c.start(1)
+			c.nodes[0].Pause()
+			resume = c.nodes[0].Resume
+		}
+		restore()
+		loser, elsewhere := c.tokenOf(old.Primary(), 4, 1), c.tokenOf(old.Primary(), 2, 1)
+		old.release("{0}")
+		resume()
+		c.follows("trips:2", tripRow(2, 1))
+		c.isToldOnce(loser, "trips:4", tripRow(4, 0))
+		c.reads(c.resume(kept).Get, "trips:8", tripRow(8, 1))
+		c.reads(c.resume(elsewhere).Get, "trips:2", tripRow(2, 1))
+	})
+}

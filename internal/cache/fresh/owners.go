@@ -42,6 +42,7 @@ func unheard(facts protocol.Facts) bool {
 func (l *Layout) vet(routes []Route, rivals map[keyspace.Bucket]keyspace.Epoch, watches []origin.Watch) {
 	seen := make([]origin.Owner, len(routes))
 	copy(seen, l.Owners.Buckets)
+	handOvers := l.handOvers()
 	for id, facts := range l.Facts {
 		if facts.Ownership == nil {
 			continue
@@ -55,7 +56,7 @@ func (l *Layout) vet(routes []Route, rivals map[keyspace.Bucket]keyspace.Epoch, 
 			if c.Seized {
 				sighting.Seized = tenure
 			}
-			if c.Owned && l.contacts[id].rivalled && l.rivalled(keyspace.Shard(id), c) {
+			if c.Owned && l.contacts[id].rivalled && l.rivalled(keyspace.Shard(id), c) || handOvers.belie(c) {
 				sighting.Rivalled = tenure
 			}
 			seen[c.Bucket] = seen[c.Bucket].Join(sighting)

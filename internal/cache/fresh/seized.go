@@ -41,6 +41,30 @@ func (l *Layout) rivalled(id keyspace.Shard, claim origin.Claim) bool {
 	return false
 }
 
+// handOvers has the rows of each release, by the claim that would follow from it. They show that history to a node which
+// never saw both claims: the second release has other rows than were taken.
+type handOvers map[origin.Claim]origin.RowsDigest
+
+func (l *Layout) handOvers() handOvers {
+	all := handOvers{}
+	for _, facts := range l.Facts {
+		if facts.Ownership == nil {
+			continue
+		}
+		for _, c := range facts.Ownership.Claims {
+			if !c.Owned && c.Rows != 0 {
+				all[origin.Claim{Bucket: c.Bucket, Epoch: c.Epoch + 1, Owned: true}] = c.Rows
+			}
+		}
+	}
+	return all
+}
+
+func (all handOvers) belie(c origin.Claim) bool {
+	released, found := all[origin.Claim{Bucket: c.Bucket, Epoch: c.Epoch, Owned: c.Owned}]
+	return found && c.Rows != 0 && c.Rows != released
+}
+
 // noteSeizures also lists the buckets that are served under a claim from before their last release.
 func (l *Layout) noteSeizures(routes []Route) {
 	l.seizures = seizures{below: make([]keyspace.Epoch, len(l.Facts))}

@@ -256,7 +256,12 @@ type Claim struct {
 	Owned  bool
 	// Seized says that it took the bucket with no release, so the rows may lack writes that another shard had acknowledged.
 	Seized bool
+	// Rows stands for what the bucket held at this take or release. It is zero if that is not known.
+	Rows RowsDigest `codec:"ignorable"`
 }
+
+// RowsDigest is a short checksum of a bucket's cached rows.
+type RowsDigest uint32
 
 // EndsAt reports whether the member's log ends at a position where another log would hardly end by chance.
 func (s *Sample) EndsAt(lsn wal.LSN) bool { return s.Held == lsn && lsn%wal.SmallestSegment != 0 }

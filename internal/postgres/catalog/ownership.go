@@ -65,13 +65,18 @@ func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership,
 		}
 		if err == nil {
 			// This is a later snapshot, so a claim may have been replaced.
-			rows, err = postgres.Query(ctx, conn, `SELECT bucket, epoch FROM freshet.ownership JOIN freshet.released USING (bucket) WHERE owned AND digest = epoch`)
-			seized := map[origin.Claim]bool{}
+			rows, err = postgres.Query(ctx, conn, `SELECT bucket, epoch, owned, owned AND digest = epoch, ((digest >> 32) & 0xFFFFFFFF) | 1
+				FROM freshet.ownership JOIN freshet.released USING (bucket) WHERE digest & 0xFFFFFFFF = epoch OR NOT owned AND digest IS NOT NULL`)
+			recorded := map[origin.Claim][]string{}
 			for _, values := range rows {
-				seized[origin.Claim{Bucket: keyspace.Bucket(number(values[0], 16)), Epoch: keyspace.Epoch(number(values[1], 64)), Owned: true}] = true
+				recorded[origin.Claim{Bucket: keyspace.Bucket(number(values[0], 16)), Epoch: keyspace.Epoch(number(values[1], 64)), Owned: values[2] == "t"}] = values
 			}
 			for i, claim := range ownership.Claims {
-				ownership.Claims[i].Seized = seized[claim]
+				if values := recorded[claim]; values != nil && values[3] == "t" {
+					ownership.Claims[i].Seized = true
+				} else if values != nil {
+					ownership.Claims[i].Rows = origin.RowsDigest(number(values[4], 32))
+				}
 			}
 		}
 	}

@@ -431,7 +431,7 @@ BEGIN
 END
 $$;
 
--- Fails unless this shard has the rows of a receipt.
+-- Fails unless this shard has the rows of a receipt. It records them, so that nodes can tell if the old shard is restored and releases others.
 CREATE OR REPLACE FUNCTION freshet.check_copy(buckets integer[], released bigint, receipt bigint) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -441,8 +441,13 @@ BEGIN
   IF partial <> 0 THEN
     PERFORM freshet.require_unbroken_copy(buckets);
   END IF;
-  SELECT coalesce(sum(rows), 0) AS rows, freshet.whole_digest(coalesce(bit_xor(cached), 0), coalesce(bit_xor(uncached), 0)) AS digest
-    INTO here FROM freshet.digests(buckets, partial = 0);
+  WITH held AS (SELECT * FROM freshet.digests(buckets, partial = 0)),
+  recorded AS (
+    UPDATE freshet.released r SET digest = (((taken.cached >> 32) | 1) << 32) | (check_copy.released + 1)
+    FROM (SELECT bucket, coalesce(bit_xor(cached), 0) AS cached FROM (
+      SELECT unnest(buckets) EXCEPT SELECT bucket FROM freshet.ownership WHERE owned AND epoch > check_copy.released) AS named(bucket) LEFT JOIN held USING (bucket) GROUP BY bucket) taken
+    WHERE r.bucket = taken.bucket)
+  SELECT coalesce(sum(rows), 0) AS rows, freshet.whole_digest(coalesce(bit_xor(cached), 0), coalesce(bit_xor(uncached), 0)) AS digest INTO here FROM held;
   IF receipt # partial <> freshet.receipt(buckets, released, here.digest) THEN
     -- A failover or a restore can undo a take, and leave no trace of it here. The old shard's rows may then be outdated or deleted.
     RAISE 'the rows of these buckets are not those that the old shard released. %', CASE WHEN here.rows = 0 THEN 'This shard has none: copy them, and call again'
