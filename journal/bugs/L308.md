@@ -14,7 +14,7 @@ A shard's word counts only for the tables that it was asked about, and under the
 A shard with no word on record, as after a lone node's start or under def741c's record, at first still counted as checked, and a test showed its row read as absent. It now vouches for no table, unless it is known to have no bucket, as when it has just been added.
 
 ## Cost
-A new table's absent keys are refused until every shard has answered once. So are all tables' if a node without etcd starts while a shard is down.
+A new table's absent keys are refused until every shard has answered once. So are all tables' if a node without etcd starts while a shard is down. Two tests had demanded an answer there, and now demand the refusal.
 
 ## Test
 `TestATableThatIsAddedWhileAShardIsDownHasNoKnownAbsences`, and `TestAShardThatIsDownHasNotCheckedATableUnderItsNewRouting`. Both failed without the fix, as does `TestNoRowIsAbsentWhileAShardHasNeverBeenHeard`.

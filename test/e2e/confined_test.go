@@ -8,6 +8,7 @@ import (
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/model/origin"
 )
 
 // The SQLSTATEs with which a shard refuses an application's write, and a mover's.
@@ -106,13 +107,23 @@ func (c *tier) remembersUnconfined(shard int, tables string) {
 }
 
 func TestAShardThatIsDownDoesNotStopTheOthersAbsences(t *testing.T) {
-	t.Parallel()
-	c := deploy(t, oddAndEven)
-	c.shards[0].Primary().Kill()
-	c.awaitStale()
-	c.reads(c.client.Get, "trips:1", absent)
-	c.restartNodes()
-	c.reads(c.client.Get, "trips:1", absent)
+	variants(t, map[string]int{"a lone node": 1, "a cluster": 2}, func(t *testing.T, nodes int) {
+		l := oddAndEven
+		l.nodes = nodes
+		c := deploy(t, l)
+		if nodes > 1 {
+			c.awaitOwner(0, func(seen origin.Owner) bool { return seen.Served.Epoch != 0 })
+			c.remembersUnconfined(0, "")
+		}
+		c.shards[0].Primary().Kill()
+		c.awaitStale()
+		c.reads(c.client.Get, "trips:1", absent)
+		if c.restartNodes(); nodes > 1 {
+			c.reads(c.client.Get, "trips:1", absent)
+		} else {
+			c.neverServes("trips:1", "shard 0 has not been heard") // It cannot tell this from TestNoRowIsAbsentWhileAShardHasNeverBeenHeard.
+		}
+	})
 }
 
 // To the nodes, this history is the one above.

@@ -112,7 +112,15 @@ func (l *Layout) findBreaches() {
 
 // isNew reports whether a shard is known to have no bucket, and to be no bucket's last releaser, as when it has just been added.
 func (l *Layout) isNew(id keyspace.Shard) bool {
-	return len(l.Owners.Buckets) > 0 && !slices.ContainsFunc(l.Owners.Buckets, func(o origin.Owner) bool {
+	buckets := 1
+	for _, facts := range l.Facts {
+		for i := 0; facts.Catalog != nil && i < len(facts.Catalog.Tables); i++ {
+			if routing := facts.Catalog.Tables[i].Routing; routing.By != keyspace.Whole {
+				buckets = max(buckets, routing.Buckets)
+			}
+		}
+	}
+	return len(l.Owners.Buckets) >= buckets && !slices.ContainsFunc(l.Owners.Buckets, func(o origin.Owner) bool {
 		return o.Latest.Epoch == 0 || o.Latest.Shard == id || o.Released.Epoch != 0 && o.Released.Shard == id
 	})
 }
