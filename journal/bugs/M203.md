@@ -15,7 +15,10 @@ It must also have the same port. A lone server now gets the slot that names its 
 That left a snapshot with the same port, and the slot or no right to make one, which a test then showed. It differs only in its IP address. So each run's first writer compares the address at which it reached the server with the last run's.
 On a difference it takes the place out of the admission. To hold only that writer would have left a node that comes by another address with a different view.
 
-A failover that moves the disk looks the same, and now waits for a node, as a promotion does. A first writer on a Unix socket shows no address.
+A failover that moves the disk looks the same, and now waits for a node, as a promotion does.
+
+**Left (open):** a first writer on a Unix socket shows no address. And a snapshot of a server that had stopped cleanly is the same as that server restarted at a new address. Holding both was tried, and [held a plain restart](W404.md).
+`TestAfterACleanStopAServerTakesWritesAtANewAddressAndItsSnapshotDoesNot` is expected to fail.
 
 ## Cost
 One more slot on such a server. It waits for a node after a change of its port or address, or after a crash if the slot has been dropped.

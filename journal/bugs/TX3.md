@@ -20,7 +20,7 @@ It first knew a fill by its role and `application_name` alone. A second reader (
 long transaction was taken for a fill if the pooler gave both one role. The session's last statement must now also start with the comment that all of a fill's have.
 
 That left a tier with no node that still runs. So on a Unix socket, a batch's lookups are now cursors `WITH HOLD`, and a second transaction sends their rows once the lock is gone.
-Values are printed only then, so the settings and the checks of types are made there too.
+Values are printed only then, so the settings and the checks of types are made there too. The first version [gave a wrong answer](W401.md).
 
 **What is left** is a half-sent batch behind a pooler on PostgreSQL 16, with no other node, or no `application_name`.
 

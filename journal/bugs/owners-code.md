@@ -21,7 +21,7 @@ It also counted a cast from a column's enum to a stranger's type, with which any
 - Fills and moves turn `constraint_exclusion` off, under which the planner ran a partition's checks.
 
 ## What is left (open)
-`CREATE INDEX` does not wait for readers, so an owner can commit one between the check and the plan. With event triggers that takes a failed `CREATE INDEX CONCURRENTLY` and a `REINDEX`, both within that time. None of these was built:
+`CREATE INDEX` does not wait for readers, so an owner can commit one between the check and the plan. With event triggers that takes the `REINDEX` of an index that a failed `CREATE INDEX CONCURRENTLY` has left. None of these was built:
 
 | Way to close it | Against it |
 | --- | --- |

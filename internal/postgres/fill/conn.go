@@ -224,16 +224,22 @@ func (c *conn) newName() string {
 // add appends a statement to the next round trip. Only a lookup has parameters that are not nil, and only its result can change and needs describing.
 func (c *conn) add(sql string, parameters [][]byte, parameterFormats, resultFormats []int16) {
 	frontend := c.pg.Frontend()
+	c.bind(sql, parameters, parameterFormats, resultFormats)
+	if parameters != nil {
+		frontend.SendDescribe(&pgproto3.Describe{ObjectType: 'P'})
+	}
+	frontend.SendExecute(&pgproto3.Execute{})
+}
+
+// bind has a statement planned, which takes its locks.
+func (c *conn) bind(sql string, parameters [][]byte, parameterFormats, resultFormats []int16) {
+	frontend := c.pg.Frontend()
 	if c.pooled && sql != c.unnamed {
 		c.unnamed = sql
 		frontend.SendParse(&pgproto3.Parse{Query: signature + sql})
 	}
 	frontend.SendBind(&pgproto3.Bind{PreparedStatement: c.prepared[sql], Parameters: parameters,
 		ParameterFormatCodes: parameterFormats, ResultFormatCodes: resultFormats})
-	if parameters != nil {
-		frontend.SendDescribe(&pgproto3.Describe{ObjectType: 'P'})
-	}
-	frontend.SendExecute(&pgproto3.Execute{})
 }
 
 // roundTrip has write add messages that end in one Sync or Query, sends them, and passes those of

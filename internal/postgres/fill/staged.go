@@ -22,6 +22,10 @@ func (c *conn) stage(l *lookup, parameters [][][]byte) (statements int) {
 	}
 	add("CLOSE ALL", "SET LOCAL cursor_tuple_fraction = 1") // a batch that failed may have left its cursors
 	for i, values := range parameters {
+		// A cursor takes its snapshot before it locks partitions, and one that is rewritten in between would look empty.
+		if l.plan.Partitioned {
+			c.bind(l.sql, values, l.formats, nil)
+		}
 		c.add(fmt.Sprintf("DECLARE freshet_%d NO SCROLL CURSOR WITH HOLD FOR %s", i, l.sql), values, l.formats, nil)
 	}
 	// These two checks need the lookups' locks. The last statement makes the others, since a value is printed only as it is sent.

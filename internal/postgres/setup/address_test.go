@@ -1,15 +1,18 @@
 package setup_test
 
 import (
+	"errors"
 	"net"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/sandbox/proc"
@@ -107,4 +110,39 @@ func TestADumpOfFreshetsRowsAdmitsNoCopy(t *testing.T) {
 	expect(t, b, "SELECT freshet.stayed_primary()", "false")
 	pgtest.Exec(t, a, "VACUUM")
 	expect(t, a, "SELECT freshet.stayed_primary()", "true")
+}
+
+func TestAnyWritersAddressIsRemembered(t *testing.T) {
+	t.Parallel()
+	a := setUpByOwner(t, 0, "REPLICATION").Primary()
+	pgtest.Exec(t, a, "SELECT setval('freshet.addresses', 0)") // as after a set-up by a Unix socket
+	pgtest.Exec(t, a, write)
+	expectState(t, serve(t, a, snapshot(t, a), samePortAs(a)), write, "25006")
+}
+
+func TestAServerWithTwoAddressesNeedsNoNodeAfterARestart(t *testing.T) {
+	t.Parallel()
+	m := pgtest.Start(t, pgtest.Options{Settings: map[string]string{"listen_addresses": "127.0.0.1,127.0.0.2"}}).Primary()
+	pgtest.Exec(t, m, tripsSQL+";"+withAdmin)
+	pgtest.Exec(t, m, "SET SESSION AUTHORIZATION admin;"+presentSetUp())
+	for _, addr := range []string{samePortAs(m), samePortAs(m), m.Addr, samePortAs(m)} {
+		run(t, pgtest.Connect(t, m.DSNAt(addr)), write)
+		crashAndStart(t, m)
+	}
+}
+
+// The server cannot tell these two apart.
+func TestAfterACleanStopAServerTakesWritesAtANewAddressAndItsSnapshotDoesNot(t *testing.T) {
+	t.Parallel()
+	a := setUpByOwner(t, 0, "REPLICATION").Primary()
+	shardtest.Must(t, a.Stop(t.Context()))
+	directory := snapshot(t, a)
+	shardtest.Must(t, a.Stop(t.Context()))
+	run(t, serve(t, a, a.DataDir, strings.Replace(a.Addr, ".1:", ".3:", 1)), write)
+	_, err := serve(t, a, directory, samePortAs(a)).Exec(t.Context(), write)
+	var broken error
+	if err == nil {
+		broken = errors.New("the snapshot took a write")
+	}
+	knownbug.Expect(t, "M203", broken)
 }

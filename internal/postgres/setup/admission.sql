@@ -12,7 +12,7 @@ CREATE SEQUENCE IF NOT EXISTS freshet.held_since;
 CREATE OR REPLACE FUNCTION freshet.admit() RETURNS bigint
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM freshet.name_directory(), setval('freshet.addresses', coalesce(freshet.own_address(), 0));
+  PERFORM freshet.name_directory(), freshet.admit_address();
   PERFORM setval('freshet.admitted', freshet.admission_now()), setval('freshet.admitted_in', freshet.cluster_id());
   PERFORM freshet.mark_disk() WHERE freshet.holds_writes();
   RAISE LOG 'freshet: timeline % is admitted', freshet.wal_timeline();
@@ -119,6 +119,7 @@ BEGIN
   IF NOT freshet.holds_writes() OR current_setting('freshet.setup', true) <> '' AND pg_has_role(session_user, current_user, 'MEMBER') THEN
     RETURN;
   END IF;
+  PERFORM freshet.check_address();
   PERFORM freshet.note_run() WHERE pg_sequence_last_value('freshet.noted') IS DISTINCT FROM freshet.run_key();
   WHILE pg_sequence_last_value('freshet.admitted') <> freshet.admission() LOOP
     EXIT WHEN pg_sequence_last_value('freshet.admitted') = freshet.admission_now() OR freshet.dormant();

@@ -15,7 +15,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
 $$;
 
 -- Fails if a role's read of a table could run other code. The schema's owner is trusted, since every reader calls its functions anyway.
--- The search starts from the code, and so does not grow with the partitions. An invalid index counts, since REINDEX fires no event trigger.
+-- The search starts from the code, and so does not grow with the partitions. The planner passes over an invalid index, such as a refused CREATE INDEX CONCURRENTLY leaves.
 CREATE OR REPLACE FUNCTION freshet.refuse_foreign_code(relation regclass, reader name) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
@@ -55,7 +55,7 @@ BEGIN
       SELECT CASE WHEN objsubid = 0 THEN user_class ELSE classid END, objid FROM pg_depend
       WHERE user_class = 'pg_attribute'::regclass AND (refclassid, refobjid) = ('pg_type'::regclass, user_id)) next)
   SELECT class, id, owner::regrole, user_class, user_id INTO hazard FROM uses, LATERAL (SELECT CASE user_class
-    WHEN 'pg_class'::regclass THEN coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = user_id), user_id)
+    WHEN 'pg_class'::regclass THEN coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = user_id AND indisvalid), user_id)
     WHEN 'pg_statistic_ext'::regclass THEN (SELECT stxrelid FROM pg_statistic_ext WHERE oid = user_id) END OFFSET 0) AS used(part)
   WHERE part = relation OR relation IN (SELECT pg_partition_ancestors(part)) LIMIT 1;
   IF FOUND THEN

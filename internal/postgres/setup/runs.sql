@@ -32,7 +32,7 @@ CREATE OR REPLACE FUNCTION freshet.run_key() RETURNS bigint LANGUAGE sql IMMUTAB
 -- A trigger's test, with the writer's rights.
 CREATE OR REPLACE FUNCTION freshet.is_noted() RETURNS boolean LANGUAGE sql
   RETURN NOT freshet.holds_writes()
-    OR has_sequence_privilege('freshet.noted'::regclass, 'SELECT') AND pg_sequence_last_value('freshet.noted') IS NOT DISTINCT FROM freshet.run_key();
+    OR has_sequence_privilege('freshet.noted'::regclass, 'SELECT') AND pg_sequence_last_value('freshet.noted') IS NOT DISTINCT FROM freshet.run_key() AND freshet.knows_address();
 
 -- A digest that pg_upgrade keeps, and a dump or a template does not.
 CREATE OR REPLACE FUNCTION freshet.contents_id() RETURNS bigint
