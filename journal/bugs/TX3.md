@@ -19,16 +19,15 @@ So only another session can end it. Once a second, each keeper's probe looks for
 It first knew a fill by its role and `application_name` alone. A second reader (a model) found that PgBouncer 1.18 leaves that name on the session for a next client that sets none, so an application's
 long transaction was taken for a fill if the pooler gave both one role. The session's last statement must now also start with the comment that all of a fill's have.
 
-That left a tier with no node that still runs. So on a Unix socket, a batch's lookups are now cursors `WITH HOLD`, and a second transaction sends their rows once the lock is gone.
-Values are printed only then, so the settings and the checks of types are made there too. The first version [gave a wrong answer](W401.md).
+**What is left** is a tier with no node that still runs, and a pooler that does not pass on `application_name`.
 
-**What is left** is a half-sent batch behind a pooler on PostgreSQL 16, with no other node, or no `application_name`.
+**Tried and undone:** on a Unix socket, each lookup became a cursor `WITH HOLD`, whose rows a second transaction sent. That freed the lock. But it gave [a wrong answer](W401.md), and with no kept plans it was [too slow to serve the limit](W407.md).
 
 Not built: sending a pooled batch as one message, which would put keys into the SQL's text; and a session that sleeps on the server and then ends stuck fills, whose snapshots would hold up a replica's replay.
 
 ## Cost
-One more setting in each pooled transaction, and one more statement a second in each probe. On a Unix socket, each key is planned anew, and each key of a look-up takes a round trip.
+One more setting in each pooled transaction, and one more statement a second in each probe.
 
 ## Test
-`TestAPooledFillThatIsHalfSentGivesUpItsLock` fails without the fix, and is expected to fail on PostgreSQL 16. `TestAFillThatIsNeverReadOverAUnixSocketGivesUpItsLock` fails without the cursors. Neither has a second node.
+`TestAPooledFillThatIsHalfSentGivesUpItsLock` fails without the fix, and is expected to fail on PostgreSQL 16. `TestAFillThatIsNeverReadOverAUnixSocketGivesUpItsLock` is expected to fail. Neither has a second node.
 `TestAnotherNodesProbesEndAFrozenFillAndNothingElse` fails without the probes' look.

@@ -10,10 +10,10 @@ Beside a job that truncated and reloaded a partition in one transaction, plain a
 [TX3](TX3.md)'s cursors. `DECLARE` takes its snapshot before it plans, and so before it locks partitions. A newer file looks empty to that snapshot.
 
 ## Fix
-The lookup is first bound as a plain statement, which takes the locks, and is not run.
+To bind the lookup as a plain statement first, which takes the locks, cured it. The cursors were then [taken out](W407.md) altogether.
 
 ## Cost
-On a Unix socket, a partitioned table's key is planned twice.
+TX3 is open again.
 
 ## Test
 `TestARowIsNotAbsentFromAPartitionThatIsReloadedDuringItsFill` failed before.

@@ -212,15 +212,13 @@ func (c *conn) exchange(l *lookup, parameters [][][]byte, fills []origin.Fill, k
 		}
 		c.add(before, nil, nil, allBinary)
 		c.replanIfDue(l)
-		if c.staged {
-			r.staging = c.stage(l, parameters)
-		} else {
-			c.addLookups(l, parameters)
+		for i, values := range parameters {
+			if i > 0 && l.countsEachKey() {
+				c.add(l.between, nil, nil, allBinary)
+			}
+			c.add(l.searchSQL(), values, l.formats, nil)
 		}
 		c.add(after, nil, nil, allBinary)
-		if c.staged {
-			c.add("CLOSE ALL", nil, nil, nil)
-		}
 		if c.pooled {
 			c.add("COMMIT", nil, nil, nil)
 		}
@@ -238,15 +236,6 @@ func (c *conn) exchange(l *lookup, parameters [][][]byte, fills []origin.Fill, k
 	return r.bounds, err
 }
 
-func (c *conn) addLookups(l *lookup, parameters [][][]byte) {
-	for i, values := range parameters {
-		if i > 0 && l.countsEachKey() {
-			c.add(l.between, nil, nil, allBinary)
-		}
-		c.add(l.searchSQL(), values, l.formats, nil)
-	}
-}
-
 // results follows the reply to an exchange.
 type results struct {
 	bounds
@@ -257,9 +246,6 @@ type results struct {
 	index int
 	// counting says that the count before that lookup comes first.
 	counting bool
-	// staging counts the statements of stage that are yet to come before the first lookup's rows, and otherKey is what they found.
-	staging  int
-	otherKey bool
 	// misfit is why the description of the lookup's result does not suit the plan, and hasRow says that its row has come.
 	misfit error
 	hasRow bool
@@ -269,10 +255,6 @@ type results struct {
 func (r *results) inLookup() bool { return 0 <= r.index && r.index < len(r.fills) }
 
 func (r *results) take(message pgproto3.BackendMessage) {
-	if r.index == 0 && r.staging > 0 {
-		r.takeStaging(message)
-		return
-	}
 	if r.counting {
 		r.takeCount(message)
 		return
@@ -359,9 +341,9 @@ func (r *results) takeBounds(values [][]byte) {
 		r.counts = append(r.counts, read)
 		restores, values := isTrue(values[0]), values[1:]
 		r.checkedAbsence = values[6] != nil
-		r.deadIndex, r.otherLinks = r.deadIndex || isTrue(values[6]), r.otherLinks || isTrue(values[7])
+		r.deadIndex, r.otherLinks = isTrue(values[6]), r.otherLinks || isTrue(values[7])
 		r.excused = values[5] == nil
-		r.sameFields, r.sameKey = r.sameFields && isTrue(values[4]), r.excused || isTrue(values[5]) && !r.otherKey
+		r.sameFields, r.sameKey = r.sameFields && isTrue(values[4]), r.excused || isTrue(values[5])
 		r.replica = isTrue(values[3])
 		r.upper = origin.ReplicaUpper(lsn(values[1]), lsn(values[2]))
 		if r.primary {

@@ -63,10 +63,6 @@ type conn struct {
 	// pooled says that each transaction may get another session, which other clients share. So
 	// nothing is prepared, and settings are made anew each time.
 	pooled bool
-	// staged says that the session is on a Unix socket: see stage. No plan of a cursor is kept, so it counts as pooled too.
-	staged bool
-	// own says that the session is not a pooler's.
-	own bool
 	// checksCode says that the member had freshet.readable at lookedAt.
 	checksCode bool
 	lookedAt   time.Time
@@ -149,17 +145,15 @@ func connect(ctx context.Context, task postgres.Task, member string, options Opt
 func (c *conn) start() error {
 	// A pooler greets its clients with a process id of its own making.
 	c.allow(silence)
-	results, err := c.pg.Exec(context.Background(), begin+"; SELECT pg_catalog.pg_backend_pid(), "+hasCheckSQL+", pg_catalog.inet_server_addr() IS NULL; COMMIT").ReadAll()
+	results, err := c.pg.Exec(context.Background(), begin+"; SELECT pg_catalog.pg_backend_pid(), "+hasCheckSQL+"; COMMIT").ReadAll()
 	if err != nil {
 		return err
 	}
-	if len(results) != 3 || len(results[1].Rows) != 1 || len(results[1].Rows[0]) != 3 {
+	if len(results) != 3 || len(results[1].Rows) != 1 || len(results[1].Rows[0]) != 2 {
 		return errReply
 	}
-	found := results[1].Rows[0]
-	c.own = string(found[0]) == strconv.FormatUint(uint64(c.pg.PID()), 10)
-	c.checksCode, c.lookedAt, c.staged = string(found[1]) == "t", time.Now(), string(found[2]) == "t"
-	if c.pooled = !c.own || c.staged; !c.own {
+	c.checksCode, c.lookedAt = string(results[1].Rows[0][1]) == "t", time.Now()
+	if c.pooled = string(results[1].Rows[0][0]) != strconv.FormatUint(uint64(c.pg.PID()), 10); c.pooled {
 		return nil
 	}
 	session := maps.Clone(fillSettings)
@@ -176,7 +170,7 @@ func (c *conn) lookup(plan string) (*lookup, error) {
 		return l, nil
 	}
 	c.task.Leave()
-	l, err := compile(plan, c.pooled, c.staged, c.checksCode)
+	l, err := compile(plan, c.pooled, c.checksCode)
 	if err != nil {
 		return nil, err
 	}
@@ -221,18 +215,8 @@ func (c *conn) newName() string {
 	return "freshet_" + strconv.Itoa(c.statements)
 }
 
-// add appends a statement to the next round trip. Only a lookup has parameters that are not nil, and only its result can change and needs describing.
+// add appends a statement to the next round trip. Only a lookup has parameters, and only its result can change and needs describing.
 func (c *conn) add(sql string, parameters [][]byte, parameterFormats, resultFormats []int16) {
-	frontend := c.pg.Frontend()
-	c.bind(sql, parameters, parameterFormats, resultFormats)
-	if parameters != nil {
-		frontend.SendDescribe(&pgproto3.Describe{ObjectType: 'P'})
-	}
-	frontend.SendExecute(&pgproto3.Execute{})
-}
-
-// bind has a statement planned, which takes its locks.
-func (c *conn) bind(sql string, parameters [][]byte, parameterFormats, resultFormats []int16) {
 	frontend := c.pg.Frontend()
 	if c.pooled && sql != c.unnamed {
 		c.unnamed = sql
@@ -240,6 +224,10 @@ func (c *conn) bind(sql string, parameters [][]byte, parameterFormats, resultFor
 	}
 	frontend.SendBind(&pgproto3.Bind{PreparedStatement: c.prepared[sql], Parameters: parameters,
 		ParameterFormatCodes: parameterFormats, ResultFormatCodes: resultFormats})
+	if parameters != nil {
+		frontend.SendDescribe(&pgproto3.Describe{ObjectType: 'P'})
+	}
+	frontend.SendExecute(&pgproto3.Execute{})
 }
 
 // roundTrip has write add messages that end in one Sync or Query, sends them, and passes those of
@@ -285,7 +273,7 @@ func (c *conn) exec(sql string) {
 
 // beat keeps the member from ending an unused session. A pooler's sessions are not ours to keep.
 func (c *conn) beat() {
-	if c.own {
+	if !c.pooled {
 		c.exec("-- ping")
 	}
 }

@@ -1,11 +1,8 @@
 package fill
 
 import (
-	"bufio"
 	"context"
 	"errors"
-	"io"
-	"sync"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -116,30 +113,4 @@ func InBatches(ctx context.Context, task postgres.Task, batches ...[]origin.Leas
 		all = append(all, fills...)
 	}
 	return all, err
-}
-
-// freezing calls a function before it first reads.
-type freezing struct {
-	io.Reader
-	freeze func()
-}
-
-func (r freezing) Read(p []byte) (int, error) {
-	r.freeze()
-	return r.Reader.Read(p)
-}
-
-// Frozen sends a fill, and reads nothing until meanwhile has returned.
-func Frozen(ctx context.Context, task postgres.Task, lease origin.Lease, meanwhile func()) error {
-	c, err := connect(ctx, task, lease.Member, Options{ApplicationName: "frozen"})
-	if err != nil {
-		return err
-	}
-	defer c.close()
-	if _, err := c.lookup(lease.Plan); err != nil {
-		return err
-	}
-	c.replies.in = bufio.NewReaderSize(freezing{c.replies.in, sync.OnceFunc(meanwhile)}, bufferBytes)
-	c.fill(lease)
-	return nil
 }

@@ -47,3 +47,9 @@ func TestAPooledFillThatIsHalfSentGivesUpItsLock(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAFillThatIsNeverReadOverAUnixSocketGivesUpItsLock(t *testing.T) {
+	t.Parallel()
+	_, err := freezeAfter(t, "SELECT repeat('x', 1000000) FROM public.trips, generate_series(1, 1000)")
+	knownbug.Expect(t, "TX3", err)
+}

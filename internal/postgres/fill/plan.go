@@ -147,8 +147,6 @@ type lookup struct {
 	before, after string
 	// checksCode says that the first has readableSQL.
 	checksCode bool
-	// staged is the connection's.
-	staged bool
 	// between parts two lookups, so that each key pays for its own rows.
 	between string
 	// overdrawn says that a batch has read more than it paid for.
@@ -171,8 +169,8 @@ type lookup struct {
 	id, rank sortKey
 }
 
-func compile(plan string, pooled, staged, checksCode bool) (*lookup, error) {
-	l := &lookup{staged: staged, checksCode: checksCode}
+func compile(plan string, pooled, checksCode bool) (*lookup, error) {
+	l := &lookup{checksCode: checksCode}
 	if err := json.Unmarshal([]byte(plan), &l.plan); err != nil {
 		return nil, fmt.Errorf("read the lease's plan: %w", err)
 	}
@@ -231,23 +229,15 @@ func (l *lookup) lastSQL(needed string) string {
 	}
 	p, ofAbsence := l.plan, needed+" AND "+absent
 	// A plain table gains a child under no lock that a lookup waits for, and shows that before it sends the invalidation.
-	ofLinks := absent
+	indexes, ofLinks := among("indrelid", []uint32{p.OID}), absent
 	if p.Partitioned {
-		ofLinks = ofAbsence
+		indexes, ofLinks = among("indrelid", l.leaves), ofAbsence
+	}
+	if l.wide() {
+		indexes = "true" // reading all is quicker than finding each partition's
 	}
 	return fmt.Sprintf("%s, %s, CASE WHEN %s THEN %s END, CASE WHEN %s THEN %s END, CASE WHEN %s THEN %s END, %s",
-		afterSQL, p.sameFieldsSQL(), needed, p.sameKeySQL(), ofAbsence, deadIndexSQL(l.indexesSQL()), ofLinks, p.otherLinksSQL(), l.readSQL())
-}
-
-// indexesSQL is a condition that the table's rows in pg_index meet.
-func (l *lookup) indexesSQL() string {
-	switch {
-	case l.wide():
-		return "true" // reading all is quicker than finding each partition's
-	case l.plan.Partitioned:
-		return among("indrelid", l.leaves)
-	}
-	return among("indrelid", []uint32{l.plan.OID})
+		afterSQL, p.sameFieldsSQL(), needed, p.sameKeySQL(), ofAbsence, deadIndexSQL(indexes), ofLinks, p.otherLinksSQL(), l.readSQL())
 }
 
 // sameFieldsSQL says whether Composites still holds. A composite's text has no field names, and a result's description does not tell of them.

@@ -32,10 +32,7 @@ func (l *lookup) countsEachKey() bool {
 }
 
 // runsAlone reports whether each key gets a transaction of its own. Keys share a debt only once, or a costly one would make others wait for good.
-// Staged lookups all run at their commit, with no count between them.
-func (l *lookup) runsAlone() bool {
-	return l.plansSlowly() || l.staged && l.countsRows() || l.overdrawn && !l.countsEachKey()
-}
+func (l *lookup) runsAlone() bool { return l.plansSlowly() || l.overdrawn && !l.countsEachKey() }
 
 // read returns how many rows one of a batch's lookups has to answer for.
 func (b bounds) read(lookup, lookups int) int {
