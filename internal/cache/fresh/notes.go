@@ -56,6 +56,14 @@ func (g *Lineage) noteOf(name token.Incarnation) int {
 	return -1
 }
 
+// notedFrom returns a position past all that survives of runs which are older than the notes. Nothing does if these came by a dump.
+func (g *Lineage) notedFrom() wal.LSN {
+	if g.notes[0].Replaced {
+		return 0
+	}
+	return g.notes[0].Began
+}
+
 // notedEnd returns how far the notes show the log of one of their runs to have survived.
 func (g *Lineage) notedEnd(i int) wal.LSN {
 	if i == len(g.notes)-1 {
@@ -117,7 +125,7 @@ func (g *Lineage) measureNotes() {
 		case n >= 0:
 			end = g.notedEnd(n)
 			r.broken = n+1 < len(g.notes) && end < g.notes[n+1].Began
-		case r.Start.Replayed < max(g.notes[0].Began, g.notes[0].GuardedFrom):
+		case r.Start.Replayed < max(g.notedFrom(), g.notes[0].GuardedFrom):
 			continue // It is older than they are, or needed none.
 		case r.HasWritten() || g.lacksWriter(r) || !r.seenToItsEnd(&g.runs[i+1]):
 			end, r.broken = r.Start.Replayed, g.lacksWriter(r)

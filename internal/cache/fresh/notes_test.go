@@ -62,3 +62,11 @@ func TestAReadInARunsNameIsKeptOnlyIfTheNotesHaveAWriterForIt(t *testing.T) {
 		t.Errorf("after restarts: fates %d and %d", a, b)
 	}
 }
+
+func TestADumpsNoteFromALongerLogVouchesForNoRecordedToken(t *testing.T) {
+	v := viewAfter(begins(wal.History{System: 1, Timeline: 1}, protocol.Incarnation{Booted: thirdRun, Resumed: 500}, 900),
+		noted(origin.Note{Booted: firstRun, Began: 1 << 30, Replaced: true}, origin.Note{Booted: unseenRun, Began: 100, Reach: 200}), advances(Progress{Held: 900, Seen: arrival}))
+	if kept, gone := v.fateOfWrite(unseenRun, 1, 201), v.fateOfWrite(unseenRun, 1, 401); kept != foreign || gone != lost {
+		t.Errorf("fate %d with a record, and %d without", kept, gone)
+	}
+}

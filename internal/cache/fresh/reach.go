@@ -33,7 +33,7 @@ func (g *Lineage) recordedEnd(name token.Incarnation) wal.LSN {
 	if len(g.notes) == 0 || name == g.Current {
 		return wal.Never
 	}
-	end := g.notes[0].Began
+	end := g.notedFrom()
 	for _, note := range g.notes {
 		if token.IncarnationOf(note.Booted) == name {
 			end = max(end, note.Reach)

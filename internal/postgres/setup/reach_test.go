@@ -53,3 +53,15 @@ func TestATokenSaysThatItIsRecordedOnlyIfACrashLeavesTheRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestADumpFromALongerLogLeavesNoWriteUnguarded(t *testing.T) {
+	t.Parallel()
+	primary := start(t, specOf(1), 0)
+	pgtest.Exec(t, primary, "SELECT setval('freshet.guarded_from', 1::bigint << 40)") // as the dump does
+	primary.Kill()
+	shardtest.Must(t, primary.Start(t.Context()))
+	part := parse(t, pgtest.Value[string](t, primary, "SELECT freshet.token()"))[0]
+	if from := pgtest.Value[wal.LSN](t, primary, "SELECT (freshet.runs()->-1->>'GuardedFrom')::bigint"); from > part.Asks() {
+		t.Errorf("the token is at %s, and the interlock counts from %s", part.Position.LSN, from)
+	}
+}

@@ -88,6 +88,7 @@ BEGIN
   FOR own IN SELECT * FROM freshet.notes(made) WHERE note > made LOOP
     PERFORM setval(freshet.note_field(own.note, 'booted'), own.booted), setval(freshet.note_field(own.note, 'began'), own.began),
       setval(freshet.note_field(own.note, 'marks'), own.marks), setval(freshet.note_field(own.note + 1, 'reach'), 0);
+    PERFORM setval('freshet.guarded_from', own.began) WHERE pg_sequence_last_value('freshet.guarded_from') > freshet.log_end() - '0/0'; -- It came by a dump.
     PERFORM setval('freshet.notes_made', own.note);
   END LOOP;
   PERFORM setval('freshet.noted', freshet.run_key());
@@ -101,13 +102,18 @@ CREATE OR REPLACE FUNCTION freshet.may_note_reach() RETURNS boolean LANGUAGE sql
 
 -- Records that the run's log reaches past all that it has flushed. The commit makes that as durable as the shard is declared to be.
 -- A caller that was slow may overwrite a higher value, so each goes on until its own covers every token so far.
-CREATE OR REPLACE FUNCTION freshet.note_reach() RETURNS void
+--
+-- A commit whose wait for a replica is cancelled only warns. Unless the caller watches for that, the wait is here, where it fails.
+-- PostgreSQL 16 cannot flush on demand, and so has only the commit.
+CREATE OR REPLACE FUNCTION freshet.note_reach(watched boolean) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  reach bigint;
-  place regclass;
+  quorum boolean := freshet.compiled()->'quorum';
+  waits  boolean := quorum AND NOT watched AND current_setting('server_version_num')::integer >= 170000;
+  reach  bigint;
+  place  regclass;
 BEGIN
-  IF NOT (freshet.compiled()->'quorum')::boolean AND pg_current_xact_id_if_assigned() IS NULL THEN
+  IF (waits OR NOT quorum) AND pg_current_xact_id_if_assigned() IS NULL THEN
     PERFORM set_config('synchronous_commit', 'local', true);
   END IF;
   IF pg_sequence_last_value('freshet.noted') IS DISTINCT FROM freshet.run_key() THEN
@@ -118,6 +124,11 @@ BEGIN
     reach := setval(place, (pg_current_wal_insert_lsn() - '0/0')::bigint);
     EXIT WHEN reach >= pg_current_wal_flush_lsn() - '0/0';
   END LOOP;
+  IF waits THEN
+    IF NOT freshet.await_quorum(pg_logical_emit_message(false, 'freshet', '', true)) THEN
+      RAISE 'no token: this shard is declared with acks: quorum, but too few synchronous replicas hold its log' USING ERRCODE = 'object_not_in_prerequisite_state';
+    END IF;
+  END IF;
 END
 $$;
 
@@ -128,7 +139,7 @@ BEGIN
   IF EXISTS (SELECT FROM pg_cursor() WHERE name = 'freshet_reach') THEN
     EXECUTE 'CLOSE freshet_reach';
   END IF;
-  EXECUTE 'DECLARE freshet_reach NO SCROLL CURSOR WITH HOLD FOR SELECT freshet.note_reach() WHERE NOT current_setting(''transaction_read_only'')::boolean';
+  EXECUTE 'DECLARE freshet_reach NO SCROLL CURSOR WITH HOLD FOR SELECT freshet.note_reach(false) WHERE NOT current_setting(''transaction_read_only'')::boolean';
 END
 $$;
 

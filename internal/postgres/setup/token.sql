@@ -143,7 +143,7 @@ BEGIN
 
   IF recording AND target IS NOT NULL AND freshet.may_note_reach() THEN
     IF observed THEN
-      PERFORM freshet.note_reach();
+      PERFORM freshet.note_reach(true);
     ELSE
       PERFORM freshet.note_reach_at_commit();
     END IF;
