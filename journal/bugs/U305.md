@@ -18,7 +18,7 @@ To change the badge's row, as a whole dump does, would have told nothing to a no
 
 ## Cost
 Tokens of the shard's other tables get `LOST` too. So do all after a migration that drops a cached table and creates it again, and after an archived partition's dump is loaded.
-A partition that is not restored in one transaction shows its rows before its dump has made the trigger.
+[V406](V406.md) has what is left.
 
 ## Test
 `TestARestoreOfOneTableIsReported` was expected to fail, and passes. `TestADumpOfOneTableIsReported` and `TestADumpOfOnePartitionIsReported` use `pg_dump`. `TestAMigrationThatReplacesATableLosesNothing` has what must give no alarm.

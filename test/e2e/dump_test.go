@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgbin"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/protocol"
@@ -119,10 +120,27 @@ const partitioning = `ALTER TABLE trips RENAME TO before; CREATE TABLE trips (LI
 	CREATE TABLE part PARTITION OF trips DEFAULT; INSERT INTO trips TABLE before; DROP TABLE before`
 
 func TestADumpOfOnePartitionIsReported(t *testing.T) {
+	variants(t, map[string]string{"with the interlock": "", "without": "interlock: off"}, func(t *testing.T, settings string) {
+		c := deploy(t, layout{settings: settings})
+		c.shards[0].exec(partitioning)
+		c.isToldOnce(c.restorePartition(), "trips:1", tripRow(1, 0))
+	})
+}
+
+func TestADumpOfOnePartitionIsReportedWithNoEventTrigger(t *testing.T) {
 	t.Parallel()
-	c := deploy(t, solo)
+	c := prepare(t, solo)
 	s := c.shards[0]
 	s.exec(partitioning)
+	s.exec(`DO $$ DECLARE e name; BEGIN FOR e IN SELECT evtname FROM pg_event_trigger LOOP EXECUTE format('DROP EVENT TRIGGER %I', e); END LOOP; END $$;
+		ALTER PUBLICATION freshet SET (publish_via_partition_root = true)`) // as under a lesser role's set-up
+	c.start(1)
+	knownbug.Expect(t, "V406", c.untold(c.resume(c.restorePartition()), "trips:1"))
+}
+
+// restorePartition returns the token of a write to trip 1 that it has discarded.
+func (c *tier) restorePartition() string {
+	t, s := c.T, c.shards[0]
 	installation, err := pgbin.Find()
 	check(t, err)
 	script, err := installation.Command("pg_dump", "--table=part", s.Primary().DSN).Output()
@@ -133,8 +151,26 @@ func TestADumpOfOnePartitionIsReported(t *testing.T) {
 	restore := installation.Command("psql", s.Primary().DSN) // Its index is there once it is attached, so one command fails.
 	restore.Stdin = bytes.NewReader(script)
 	check(t, restore.Run())
+	s.exec("SELECT freshet.publish()")
 	c.follows("trips:1", tripRow(1, 0))
+	return loser
+}
+
+func TestAWriteBeforeTheNodeNoticesADumpsRestoreIsKept(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, solo)
+	s := c.shards[0]
+	restore := s.dump()
+	loser := c.tokenOf(s.Primary(), 1, 1)
+	c.nodes[0].Pause()
+	s.exec("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name LIKE 'freshet:%'")
+	restore()
+	kept := c.tokenOf(s.Primary(), 2, 1)
+	s.setRev(3, 1)
+	c.nodes[0].Resume()
+	c.follows("trips:3", tripRow(3, 1))
 	c.isToldOnce(loser, "trips:1", tripRow(1, 0))
+	c.reads(c.resume(kept).Get, "trips:2", tripRow(2, 1))
 }
 
 func TestAMigrationThatReplacesATableLosesNothing(t *testing.T) {

@@ -16,6 +16,8 @@ type Note struct {
 	Made bool
 	// Replaced says that the note has come by a dump or a template, and Upgraded that it is from another cluster.
 	Replaced, Upgraded bool
+	// Contents is a digest of the set-up's tables, which a dump makes anew.
+	Contents uint32 `codec:"ignorable"`
 	// Recovery is the present run's own, if it has had one.
 	Recovery Recovery
 	// Recovered says that the run began with one, or as a replica.
@@ -33,7 +35,11 @@ func StampOfNotes(notes []Note) NoteStamp {
 		return 0
 	}
 	last := &notes[len(notes)-1]
-	return NoteStamp(last.Booted) + NoteStamp(last.Recovery) + NoteStamp(last.GuardedFrom)
+	stamp := NoteStamp(last.Booted) + NoteStamp(last.Recovery) + NoteStamp(last.GuardedFrom)
+	if len(notes) > 1 && notes[len(notes)-2].Replaced {
+		stamp += NoteStamp(last.Contents)
+	}
+	return stamp
 }
 
 // Recovery names one from a crash, or is zero.

@@ -1,10 +1,12 @@
 package setup_test
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/freshet/freshet/internal/lab/sandbox/pgbin"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -63,5 +65,32 @@ func TestADumpFromALongerLogLeavesNoWriteUnguarded(t *testing.T) {
 	part := parse(t, pgtest.Value[string](t, primary, "SELECT freshet.token()"))[0]
 	if from := pgtest.Value[wal.LSN](t, primary, "SELECT (freshet.runs()->-1->>'GuardedFrom')::bigint"); from > part.Asks() {
 		t.Errorf("the token is at %s, and the interlock counts from %s", part.Position.LSN, from)
+	}
+}
+
+func TestADumpIsNoUpgradeThoughItGetsTheSameOids(t *testing.T) {
+	t.Parallel()
+	installation, err := pgbin.Find()
+	shardtest.Must(t, err)
+	server := start(t, specOf(1), 0)
+	var digests []int64
+	for range 2 {
+		pgtest.Exec(t, server, "SELECT freshet.note_run(), freshet.note_restore()")
+		script, err := installation.Command("pg_dump", "--no-privileges", server.DSN).Output()
+		shardtest.Must(t, err)
+		server = pgtest.Start(t, pgtest.Options{}).Primary()
+		restore := installation.Command("psql", "--set=ON_ERROR_STOP=1", server.DSN)
+		restore.Stdin = bytes.NewReader(script)
+		shardtest.Must(t, restore.Run())
+		digests = append(digests, pgtest.Value[int64](t, server, "SELECT freshet.contents_id()"))
+	}
+	if digests[0] != digests[1] {
+		t.Fatal("the restores took different oids")
+	}
+	if !pgtest.Value[bool](t, server, "SELECT (freshet.runs()->-2->>'Replaced')::boolean") {
+		t.Error("the dump's note vouches for its run's writes")
+	}
+	if pgtest.Value[bool](t, server, "SELECT freshet.table_restored() IS NOT NULL") {
+		t.Error("a table's restore counts at its position in another log")
 	}
 }

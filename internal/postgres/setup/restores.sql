@@ -3,14 +3,15 @@
 
 -- That position, or NULL. One that has itself come by a dump is of another log.
 CREATE OR REPLACE FUNCTION freshet.table_restored() RETURNS bigint
-LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-  SELECT substring(obj_description('freshet.noted'::regclass, 'pg_class') FROM '^In database ' || freshet.contents_id()::text || ' a table was restored at ([0-9]{1,18})$')::bigint
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT found[2]::bigint FROM regexp_match(obj_description('freshet.noted'::regclass, 'pg_class'), '^In database ([0-9]{1,13}) a table was restored at ([0-9]{1,18})$') found
+  WHERE freshet.same_contents(found[1]::bigint << 21, freshet.run_marks())
 $$;
 
 CREATE OR REPLACE FUNCTION freshet.note_restore() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  EXECUTE format('COMMENT ON SEQUENCE freshet.noted IS %L', format('In database %s a table was restored at %s', freshet.contents_id(), freshet.log_end() - '0/0'));
+  EXECUTE format('COMMENT ON SEQUENCE freshet.noted IS %L', format('In database %s a table was restored at %s', freshet.run_marks() >> 21, freshet.log_end() - '0/0'));
 END
 $$;
 
@@ -19,7 +20,8 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.follow_restore(tag text, changed oid[]) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF tag = 'CREATE TRIGGER' THEN
+  IF tag = 'CREATE TRIGGER' OR current_query() LIKE '% ATTACH PARTITION %'
+      AND (current_setting('check_function_bodies'), current_setting('row_security')) = ('off', 'off') THEN -- as every dump sets them
     PERFORM freshet.note_restore();
   ELSIF tag ^@ 'ALTER' THEN
     PERFORM set_config('freshet.set_aside', 'on', true) FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid

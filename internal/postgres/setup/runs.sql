@@ -54,6 +54,14 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
   FROM pg_stat_get_bgwriter_stat_reset_time() reset
 $$;
 
+-- Whether the rows of some earlier marks are still those of the present ones. Two fresh clusters give one dump the same oids, so across clusters the digest is not enough.
+-- pg_upgrade makes the badge's table long after its row, and a restore just before.
+CREATE OR REPLACE FUNCTION freshet.same_contents(marks bigint, own bigint) RETURNS boolean
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT marks >> 21 = own >> 21 OR marks >> 41 = own >> 41 AND EXISTS (
+    SELECT FROM freshet.badge b JOIN pg_type t ON t.typrelid = b.tableoid WHERE (b.xmin::text::bigint - t.xmin::text::bigint) & 0xFFFFFFFF > 1000000)
+$$;
+
 -- The notes up to a number, and then the one that this run would make, unless that is the last of them.
 CREATE OR REPLACE FUNCTION freshet.notes(made bigint) RETURNS TABLE (note bigint, booted bigint, began bigint, marks bigint)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -68,7 +76,7 @@ BEGIN
     CONTINUE WHEN num_nulls(booted, began, marks) > 0;
     RETURN NEXT;
   END LOOP;
-  same := marks >> 41 = own >> 41;
+  same := freshet.same_contents(marks, own);
   IF (same AND booted = freshet.booted() AND began >= coalesce(pg_last_wal_replay_lsn() - '0/0', 0)) IS NOT TRUE THEN
     RETURN QUERY SELECT made + 1, freshet.booted(), (coalesce(CASE WHEN same THEN pg_last_wal_replay_lsn() END, freshet.log_end()) - '0/0')::bigint, own;
   END IF;
@@ -150,7 +158,7 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT json_agg(json_build_object('Booted', booted, 'Began', began, 'Made', note <= made,
     'Reach', CASE WHEN note <= made THEN pg_sequence_last_value(freshet.note_field(note, 'reach')) END,
     'GuardedFrom', CASE WHEN freshet.holds_writes() THEN pg_sequence_last_value('freshet.guarded_from') ELSE 9223372036854775807 END,
-    'Replaced', marks >> 41 <> own >> 41, 'Upgraded', marks >> 21 <> own >> 21,
+    'Contents', marks >> 41, 'Replaced', NOT freshet.same_contents(marks, own), 'Upgraded', marks >> 21 <> own >> 21,
     'Recovery', CASE WHEN booted = freshet.booted() AND own & 1 = 1 THEN own >> 1 & 0xFFFFF END, 'Recovered', marks & 1 = 1,
     'Interlude', CASE WHEN marks & 1 = 0 AND marks >> 21 = before >> 21 AND marks >> 1 <> before >> 1 THEN marks >> 1 & 0xFFFFF END) ORDER BY note)
   FROM (SELECT *, lag(marks) OVER (ORDER BY note) AS before FROM freshet.notes_made() made, freshet.notes(made)) notes, freshet.run_marks() own
