@@ -21,6 +21,8 @@ const (
 	pileLife, maxPiles         = 5 * time.Second, 1 << 15
 	// maxCookieBytes leaves room for a name within the 4,096 that browsers keep.
 	maxCookieBytes = 3900
+	// A shorter cookie, such as a language or a consent, may be the same for many users.
+	leastLoginBytes = 16
 )
 
 // piles is the process's, since a page's requests may pass several middlewares.
@@ -51,7 +53,7 @@ func browserOf(r *http.Request, text string) string {
 	place := fmt.Sprintf("%q %q %q %q", r.Host, host, r.Header.Values("X-Forwarded-For"), r.UserAgent())
 	login := slices.Clone(r.Header.Values("Authorization"))
 	for _, cookie := range r.Cookies() {
-		if !strings.HasPrefix(cookie.Name, cookiePrefix) {
+		if !strings.HasPrefix(cookie.Name, cookiePrefix) && len(cookie.Value) >= leastLoginBytes {
 			login = append(login, cookie.Name, cookie.Value)
 		}
 	}

@@ -34,7 +34,7 @@ const (
 // no script. Put it only in front of handlers that read or write.
 //
 // Requests may overlap. Their responses can then be held for up to 50 ms, so that they share a cookie.
-// A token of over 1 KB is left out of the response's header, unless the request had that header too.
+// A browser's token of over 1 KB is left out of the response's header, unless the request had that header too.
 func (c *Client) CookieMiddleware(next http.Handler) http.Handler { return c.middleware(next, true) }
 
 // takeCookies adds a request's cookies to the session, and returns their values by name.
@@ -48,6 +48,11 @@ func (s *Session) takeCookies(r *http.Request) map[string]string {
 		}
 	}
 	return values
+}
+
+// keepsCookies reports whether a caller shows that it does, or is a browser.
+func keepsCookies(r *http.Request) bool {
+	return strings.Contains(r.Header.Get("Cookie"), cookiePrefix) || strings.HasPrefix(r.UserAgent(), "Mozilla/")
 }
 
 func cookieName(text string) string {

@@ -59,7 +59,7 @@ type browser struct {
 
 func newBrowser(login string) *browser {
 	jar, _ := cookiejar.New(nil) // It fails only for options.
-	return &browser{jar, rand.Text(), login}
+	return &browser{jar, "Mozilla/" + rand.Text(), strings.Repeat(login, 8)}
 }
 
 func (b *browser) request() *http.Request {
@@ -148,7 +148,7 @@ func TestOverlappingResponsesLeaveEveryPositionInCookiesThatAProxyTakes(t *testi
 func TestNoBrowserGetsAnothersShardOrWaitsForItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		agent, began := rand.Text(), time.Now()
-		for shard, login := range []string{"", "", "ana", "bo"} {
+		for shard, login := range []string{"", "", "y", "y", "ana", "bo"} {
 			b := newBrowser(login)
 			b.agent = agent
 			for lsn := range 3 {
@@ -235,4 +235,28 @@ func TestSeveralProcessesDoNotEachRepeatWhatABrowserHolds(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACallerThatMayKeepNoCookiesGetsALongTokenInItsHeader(t *testing.T) {
+	want, response := positions(writtenLog, 0, 30, 1), httptest.NewRecorder()
+	new(freshet.Client).CookieMiddleware(adding(t, want)).ServeHTTP(response, httptest.NewRequest(http.MethodPost, "/", nil))
+	if got := response.Header().Get(freshet.TokenHeader); got != want {
+		t.Errorf("got %.100q", got)
+	}
+}
+
+func TestTheTokenOfQueriesOf64ShardsPassesAProxy(t *testing.T) {
+	var session token.Session
+	check(t, session.Add(strings.ReplaceAll(positions(seenLog, 0, 64, 1), ".100001.", ".12345600000000100001.")+","+token.AfterDirectRead("", time.Now())))
+	session.NoteNow(0x9da7, token.FromPrimary)
+	response := httptest.NewRecorder()
+	new(freshet.Client).CookieMiddleware(adding(t, session.Text())).ServeHTTP(response, newBrowser("ana").request())
+	var (
+		header strings.Builder
+		broken error
+	)
+	if check(t, response.Header().Write(&header)); header.Len() > nginxResponseBytes-256 {
+		broken = fmt.Errorf("the response has %d bytes of headers", header.Len())
+	}
+	knownbug.Expect(t, "Y413", broken)
 }

@@ -180,7 +180,7 @@ func (w *tokenWriter) stamp() {
 	text := w.session.tokens().Carry().Text
 	if w.setsCookies {
 		w.replaceCookies(text)
-		if _, asked := w.request.Header[TokenHeader]; !asked && len(text) > maxRepeatedBytes {
+		if _, asked := w.request.Header[TokenHeader]; !asked && keepsCookies(w.request) && len(text) > maxRepeatedBytes {
 			header.Del(TokenHeader)
 			header.Del(replacesHeader)
 			return

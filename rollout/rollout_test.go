@@ -357,3 +357,13 @@ func TestAQueryDoesNotHideALossThatOnlyTheNodesKnowOf(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestOneReportCoversAWriteAndTheQueriesOfItsRun(t *testing.T) {
+	fake, r := start(t, rollout.Options{})
+	fake.Client.Close()
+	session, _ := fake.Client.ResumeSession("f1.0.100001.3753688897.16b3748,f1.0.12345600000000100001.3753688896.16b3750")
+	_, err := rollout.Get(freshet.WithSession(t.Context(), session), r, "trips:1", server)
+	if !errors.Is(err, freshet.ErrWriteLost) || strings.Contains(session.Token(), "f1.0.") {
+		t.Errorf("got %v, and the token %q", err, session.Token())
+	}
+}

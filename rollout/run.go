@@ -21,7 +21,8 @@ type run struct {
 	routes      routes
 	end         wal.Position
 	flushed     wal.LSN
-	at          time.Time
+	// Since is when this process first had such an answer.
+	at, since time.Time
 
 	// contents changes when a dump is restored over the database or a cached table. The log from knownFrom on is of these contents.
 	// Replaced says that this process had known others.
@@ -53,6 +54,9 @@ func (p *primary) askRun(ctx context.Context) (_ run, err error) {
 	}
 	if now.contents != last.contents || now.database != last.database {
 		now.knownFrom, now.replaced = now.flushed, !last.at.IsZero()
+	}
+	if now.since = now.at; now.continues(last) {
+		now.since = last.since
 	}
 	if !now.continues(last) || time.Since(now.routes.at) > spread {
 		if now.routes, err = p.askRoutes(ctx); err != nil {

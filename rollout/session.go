@@ -146,6 +146,20 @@ func unjudged(shard keyspace.Shard) error {
 	return fmt.Errorf("rollout: %w: shard %d: %w", freshet.ErrWriteLost, shard, errChanged)
 }
 
+// givesUp reports whether a session goes on without the nodes' verdict on a shard's earlier run. At 0 they may never give one.
+func (s *session) givesUp(err error, shard keyspace.Shard) bool {
+	overdue := freshet.Retryable(err) && time.Since(s.primaries.shards[shard].runs.last().since) > spread
+	return s.share.now() < Ready && (nodesAreGone(err) || overdue)
+}
+
+// withWitnesses adds the session's witnesses of the same runs to some parts, so that one report covers all.
+func (s *session) withWitnesses(parts []token.Part) []token.Part {
+	all, _ := token.Parse(nil, []byte(s.held.Text)) // A session's own token is well formed.
+	return slices.Concat(parts, slices.DeleteFunc(all, func(part token.Part) bool {
+		return !part.Queried() || !slices.ContainsFunc(parts, func(p token.Part) bool { return p.Shard == part.Shard && p.Incarnation == part.Incarnation })
+	}))
+}
+
 func nodesAreGone(err error) bool {
 	return errors.Is(err, freshet.ErrUnavailable) || errors.Is(err, freshet.ErrClosed)
 }
@@ -168,9 +182,8 @@ func (s *session) confirm(ctx context.Context, key string, parts []token.Part) e
 		return err
 	case errors.Is(err, freshet.ErrInvalid):
 		return nil // Nodes promise nothing of this key. The parts stay, for the read of another.
-	case nodesAreGone(err) && unanswered == nil && s.share.now() < Ready:
-		// At 0 the nodes may never be back, and the session has to go on.
-		s.tokens.Forget(s.held, s.without(orphans))
+	case unanswered == nil && s.givesUp(err, orphans[0].Shard):
+		s.tokens.Forget(s.held, s.without(s.withWitnesses(orphans)))
 		return unjudged(orphans[0].Shard)
 	}
 	return fmt.Errorf("rollout: %w: %w: %w", freshet.ErrRefused, cmp.Or(unanswered, errChanged), err)

@@ -71,11 +71,10 @@ func (s *session) judge(ctx context.Context, key string, witnesses []token.Part,
 	switch {
 	case errors.Is(err, freshet.ErrInvalid):
 		return nil
-	case nodesAreGone(err) && s.share.now() < Ready:
-		// They may never be back. A plain restart must not fail a read of every session.
-		if err = nil; slices.ContainsFunc(orphans, func(part token.Part) bool { return !present.mayHave(part) }) {
-			err = unjudged(orphans[0].Shard)
-		}
+	case s.share.now() < Ready && !errors.Is(err, freshet.ErrWriteLost) && len(slices.DeleteFunc(slices.Clone(orphans), present.mayHave)) == 0:
+		err = nil // A plain restart must not fail a read of every session.
+	case s.givesUp(err, orphans[0].Shard):
+		err = unjudged(orphans[0].Shard)
 	case err != nil && !errors.Is(err, freshet.ErrWriteLost):
 		return fmt.Errorf("rollout: %w: %w: %w", freshet.ErrRefused, errChanged, err)
 	}

@@ -2,12 +2,14 @@ package rollout
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/freshettest"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -41,4 +43,27 @@ func TestAgeAloneTakesNoWitnessOutOfAToken(t *testing.T) {
 	if p.settled.Store(&now); !r.outlasted(t.Context(), "trips:1", now.witness(0)) {
 		t.Error("it stays although they have")
 	}
+}
+
+func TestAtZeroASessionDoesNotWaitForEverForNodesThatRefuse(t *testing.T) {
+	s := &session{Rollout: &Rollout{primaries: newPrimaries([]Primary{nil}, bound)}}
+	for _, c := range []struct {
+		share float64
+		age   time.Duration
+		want  bool
+	}{{0, -time.Hour, false}, {0, time.Hour, true}, {Ready, time.Hour, false}} {
+		s.share.set(c.share)
+		s.primaries.shards[0].runs.add(run{since: time.Now().Add(-c.age)})
+		if s.givesUp(freshet.ErrRefused, 0) != c.want {
+			t.Errorf("%+v", c)
+		}
+	}
+}
+
+func TestAWitnessIsKnownAsOneThoughItsDatabaseHasNoName(t *testing.T) {
+	var broken error
+	if part := (run{incarnation: token.IncarnationOf(1), end: wal.Position{Timeline: 1}}).witness(0); !part.Queried() {
+		broken = errors.New("it counts as a read from Freshet")
+	}
+	knownbug.Expect(t, "Y411", broken)
 }

@@ -76,6 +76,8 @@ func TestASessionThatSawALostWriteOnlyByItsQueryIsTold(t *testing.T) {
 	s.Primary().Kill()
 	heal()
 	check(t, s.Promote(t.Context(), s.Members[1]))
+	// At 0, a session does not wait long for the nodes' verdict.
+	c.follows("trips:1:1", `{"rider":1,"id":1,"rev":1,"flip":true}`)
 	expect("an early reader", "1 1")
 	expect("a late reader", "lost 1 1")
 }
@@ -223,4 +225,20 @@ func TestASessionThatSawALostWriteOnAReplicaAfterTheFailoverIsTold(t *testing.T)
 	reads := app.process(t, c.client, rollout.Options{Share: rollout.Ready})
 	got := versions(ctx, t, 1, reads, applicationOn(t, ahead)) + " " + versions(ctx, t, 1, reads, app)
 	knownbug.Expect(t, "Y406", knownbug.ByChance(complain(got != "2 1", "the session got the older row with no error")))
+}
+
+func TestAQueryOfARunThatWroteNothingIsNotLostAtARestart(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, solo.with(busySchema, busyTables))
+	s, ctx := c.shards[0], freshet.WithSession(t.Context(), c.client.NewSession())
+	var got string
+	for range 2 {
+		c.killNodes()
+		s.restart(s.Primary())
+		c.restartNodes()
+		c.follows("trips:1:1", `{"rider":1,"id":1,"rev":1,"flip":true}`)
+		app := applicationOn(t, s.Primary())
+		got = versions(ctx, t, 1, app.process(t, c.client, rollout.Options{Share: rollout.Ready}), app)
+	}
+	knownbug.Expect(t, "Y409", knownbug.ByChance(complain(got == "1", "the reader got %s", got)))
 }
