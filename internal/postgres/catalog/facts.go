@@ -82,7 +82,7 @@ type relationFact struct {
 	Link string
 	// Changed is the xmin of its row in pg_class.
 	Changed string
-	// Listing is the xmin of its row in setup.PartitionsPublication, if that has no filter.
+	// Listing is the xmin of its row in setup.PartitionsPublication, if that has no filter, or of the function that stands in for the row.
 	Listing string
 	// Manager is the extension, if any, that has taken over the table's rows.
 	Manager       string

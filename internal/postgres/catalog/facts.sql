@@ -30,8 +30,10 @@ WITH RECURSIVE
       SELECT (indkey::smallint[])[:indnkeyatts - 1] AS identity_key, xmin AS identity_changed
       FROM pg_index WHERE c.identity = 'i' AND indrelid = tree.oid AND indisreplident AND indisvalid OFFSET 0) i ON true
     LEFT JOIN LATERAL (
-      SELECT xmin AS listing FROM pg_publication_rel WHERE c.partition AND prrelid = tree.oid AND prqual IS NULL AND prattrs IS NULL
-        AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'freshet_partitions') OFFSET 0) l ON true),
+      SELECT coalesce((SELECT xmin FROM pg_publication_rel WHERE prrelid = tree.oid AND prqual IS NULL AND prattrs IS NULL
+          AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'freshet_partitions')),
+        (SELECT xmin FROM pg_proc WHERE proname = concat('unlisted_', tree.oid)::name AND pronamespace = to_regnamespace('freshet') LIMIT 1)) AS listing
+      WHERE c.partition OFFSET 0) l ON true),
   columns AS MATERIALIZED (
     SELECT r.config, a.*
     FROM relations r, LATERAL (

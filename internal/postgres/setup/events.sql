@@ -12,7 +12,7 @@ BEGIN
     WHERE given IS DISTINCT FROM to_regclass('freshet.ownership') AND (lineage && cached
       OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = given AND tgname = ANY (freshet.trigger_names()) OFFSET 0)
       OR EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid WHERE pubname IN ('freshet', 'freshet_partitions')
-        AND prrelid IN (SELECT freshet.tree(given, (current_setting('freshet.listing_due', true) = 'on') IS TRUE)))));
+        AND prrelid IN (SELECT freshet.tree(given, pg_relation_filenode(given) IS NULL)))));
 END
 $$;
 

@@ -39,6 +39,7 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
   surplus oid[];
   missing oid[];
+  excuses text := (SELECT string_agg(format('freshet.%I', proname), ', ') FROM pg_proc WHERE last AND proname ~ '^unlisted_[0-9]+$' AND pronamespace = 'freshet'::regnamespace);
 BEGIN
   -- A filtered partition is added in the second round, and the third drops any that became unfit during a wait for its lock.
   FOR round IN 1..3 LOOP
@@ -53,6 +54,9 @@ BEGIN
     PERFORM freshet.set_listed(surplus, false), freshet.set_listed(missing, true);
     PERFORM freshet.require_present(missing);
   END LOOP;
+  IF excuses IS NOT NULL THEN
+    EXECUTE 'DROP FUNCTION IF EXISTS ' || excuses;
+  END IF;
 END
 $$;
 
@@ -67,13 +71,34 @@ BEGIN
 END
 $$;
 
+-- Keeps other transactions from altering the publication, unless one already has.
+CREATE OR REPLACE FUNCTION freshet.try_to_lock_listing() RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' AS $$
+BEGIN
+  COMMENT ON PUBLICATION freshet_partitions IS NULL;
+  RETURN true;
+EXCEPTION WHEN lock_not_available OR deadlock_detected OR undefined_object THEN
+  RETURN false;
+END
+$$;
+
+-- A commit has its tables locked, so it may not wait for a long migration that has altered the publication. It leaves its partitions
+-- to that one's commit, and a function for each, which has the nodes serve it meanwhile.
 CREATE OR REPLACE FUNCTION freshet.finish_listing(chore tid) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  begun tid := freshet.begin_mending();
+  begun   tid := freshet.begin_mending();
+  missing oid;
 BEGIN
   SET LOCAL freshet.listing_due = off;
-  PERFORM freshet.drop_chore(chore), freshet.list_partitions(NULL, true);
+  PERFORM freshet.drop_chore(chore);
+  IF freshet.try_to_lock_listing() THEN
+    PERFORM freshet.list_partitions(NULL, true);
+  ELSE
+    FOR missing IN SELECT part FROM freshet.mislisted(NULL) WHERE NOT listed AND to_regproc(format('freshet.unlisted_%s', part)) IS NULL LOOP
+      EXECUTE format('CREATE FUNCTION freshet.unlisted_%1$s() RETURNS boolean RETURN true; GRANT EXECUTE ON FUNCTION freshet.unlisted_%1$s TO PUBLIC', missing);
+    END LOOP;
+  END IF;
   PERFORM freshet.end_mending(begun);
 END
 $$;

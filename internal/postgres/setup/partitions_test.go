@@ -6,6 +6,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/postgres/catalog"
 )
 
 const listedPartitions = `SELECT concat(string_agg(prrelid::regclass::text || repeat('?', num_nonnulls(prqual)), ' ' ORDER BY prrelid))
@@ -57,4 +58,21 @@ func TestTheListOfPartitionsIsInNoCommandsWay(t *testing.T) {
 	side := pgtest.Start(t, pgtest.Options{}).Primary()
 	restore(t, side, dump(t, m))
 	expect(t, side, listedPartitions, "first late second")
+}
+
+func TestANewPartitionWaitsForNoOtherTablesKey(t *testing.T) {
+	t.Parallel()
+	spec := shardtest.SpecOf(t, 1, "trips", "fares")
+	m := startWithSchema(t, spec, partitioned+"; CREATE TABLE fares (id int PRIMARY KEY) PARTITION BY LIST (id)")
+	long := pgtest.Connect(t, m.DSN)
+	run(t, long, "BEGIN; ALTER TABLE trips DROP CONSTRAINT trips_pkey; DELETE FROM trips; ALTER TABLE trips ADD PRIMARY KEY (id)")
+	pgtest.Exec(t, m, "SET lock_timeout = '5s'; CREATE TABLE cheap PARTITION OF fares DEFAULT")
+	described, err := catalog.Load(t.Context(), pgtest.Connect(t, m.TierURL).PgConn(), spec)
+	shardtest.Must(t, err)
+	if problem := described.Tables[1].Problem; problem != "" {
+		t.Error(problem)
+	}
+	run(t, long, "DELETE FROM fares; COMMIT")
+	expect(t, m, listedPartitions, "early cheap")
+	expect(t, m, "SELECT count(*) FROM pg_proc WHERE proname LIKE 'unlisted%'", "0")
 }
