@@ -5,6 +5,9 @@ import (
 
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres/catalog"
 	"github.com/freshet/freshet/internal/postgres/setup"
 )
 
@@ -50,4 +53,27 @@ func TestAMoverAttachesOnlyCopiesUnremarked(t *testing.T) {
 		pgtest.Exec(t, m, "DROP TABLE late; "+load+", (102)"+attach+end)
 		expect(t, m, isConfined, "false")
 	})
+}
+
+func TestNodesDoubtAMigrationThatCommitsBeforeItsRowsAreRead(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ ddl, migration string }{
+		"a new expression": {"CREATE TABLE trips (n bigint, id bigint GENERATED ALWAYS AS (n) STORED PRIMARY KEY)", "ALTER TABLE trips ALTER id DROP EXPRESSION"},
+		"attached again":   {partitioned, "ALTER TABLE trips DETACH PARTITION early; ALTER TABLE trips ATTACH PARTITION early DEFAULT"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := startWithSchema(t, specOf(2), c.ddl+"; INSERT INTO trips VALUES (0)")
+			var last origin.Fingerprint
+			for i, sql := range []string{dropEventTriggers + ";" + c.migration, "SELECT freshet.publish()"} {
+				pgtest.Exec(t, m, sql)
+				got, err := catalog.Load(t.Context(), pgtest.Connect(t, m.TierURL).PgConn(), specOf(2))
+				shardtest.Must(t, err)
+				if got.Tables[0].Confined != (i == 1) || got.Fingerprint == last {
+					t.Errorf("after %s, confined is %t, and the fingerprint went from %d to %d", sql, got.Tables[0].Confined, last, got.Fingerprint)
+				}
+				last = got.Fingerprint
+			}
+		})
+	}
 }

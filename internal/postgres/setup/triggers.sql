@@ -93,7 +93,7 @@ BEGIN
     AND coalesce((SELECT bool_or(checked) AND bool_and(checked OR freshet.lookups() ? k.prefix)
       FROM freshet.keys k, freshet.shard s, LATERAL (SELECT k.prefix || ':confined' = ANY (s.prefixes) AND freshet.tests_route(k) AND NOT freshet.relabelled(k) OFFSET 0) AS own(checked)
       WHERE k.relation = confined.relation AND k.prefix = ANY (freshet.confines())), false)
-    AND (SELECT bool_and(freshet.has_triggers(part, '%bucket%')) FROM freshet.tree(relation, whole) part);
+    AND (SELECT bool_and(freshet.has_triggers(part, '%bucket%')) FROM freshet.tree(relation, whole) part) AND NOT freshet.regenerated(relation);
 END
 $$;
 
@@ -266,6 +266,10 @@ BEGIN
 END
 $$;
 
+-- Whether a table's routing column has had another expression since its stamp.
+CREATE OR REPLACE FUNCTION freshet.regenerated(part oid) RETURNS boolean LANGUAGE sql STABLE
+  RETURN (split_part(freshet.last_stamp(part), '/', 2) <> freshet.route_expression(part)) IS TRUE;
+
 CREATE OR REPLACE FUNCTION freshet.put_stamp(part regclass) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -322,7 +326,7 @@ BEGIN
   IF conditions = '' THEN
     RETURN parts;
   END IF;
-  anew := present <> ARRAY[conditions, conditions, conditions] OR buckets AND NOT freshet.calls_test(k);
+  anew := present <> ARRAY[conditions, conditions, conditions] OR buckets AND (NOT freshet.calls_test(k) OR freshet.regenerated(k.relation));
   IF briefly AND (anew OR EXISTS (SELECT FROM unnest(parts) part WHERE NOT freshet.has_triggers(part, conditions))) THEN
     PERFORM freshet.lock_briefly(parts, 'SHARE ROW EXCLUSIVE');
   END IF;
@@ -338,6 +342,11 @@ BEGIN
   lacking := ARRAY(SELECT part FROM unnest(parts) part WHERE anew OR NOT freshet.has_triggers(part, conditions));
   untested := ARRAY(SELECT part FROM unnest(lacking) part WHERE anew OR 4 > (SELECT count(*) FROM pg_trigger
     WHERE tgrelid = part AND tgname = ANY (freshet.trigger_names()) AND (tgenabled = 'A' OR at_once AND age(xmin) <= 0)));
+  -- Nodes doubt a partition that has come back with no stamp, and look again only when a trigger changes.
+  IF buckets AND NOT at_once AND freshet.last_stamp(k.relation) IS NOT NULL THEN
+    untested := ARRAY(SELECT unnest(untested) UNION SELECT part FROM unnest(parts) part WHERE freshet.last_stamp(part) IS NULL);
+    lacking := lacking || untested;
+  END IF;
 
   FOR t IN SELECT * FROM (VALUES ('insert', 'NEW', 'NEW'), ('update', 'OLD', 'NEW'), ('delete', 'OLD', 'OLD')) AS v(event, before, after) WHERE anew LOOP
     EXECUTE format('CREATE OR REPLACE TRIGGER freshet_%1$s AFTER %1$s ON %2$s FOR EACH ROW WHEN (NOT %3$s) EXECUTE FUNCTION freshet.interlock(%4$L)',
@@ -366,10 +375,10 @@ BEGIN
   END LOOP;
 
   IF conditions LIKE '%bucket%' THEN
-    generated := freshet.route_expression(k.relation) <> '' OR freshet.last_stamp(k.relation) LIKE '%/%';
+    generated := freshet.route_expression(k.relation) <> '';
     untested := ARRAY(SELECT unnest(untested) UNION SELECT tgrelid FROM unnest(parts) part JOIN pg_trigger g ON tgrelid = part AND tgname = 'freshet_insert'
       WHERE CASE WHEN NOT at_once THEN freshet.last_stamp(part) IS DISTINCT FROM freshet.stamp(part) WHEN age(g.xmin) <= 0 THEN freshet.last_stamp(part) IS NULL END
-        OR generated AND split_part(freshet.last_stamp(part), '/', 2) IS DISTINCT FROM freshet.route_expression(part));
+        OR generated AND freshet.regenerated(part));
     PERFORM freshet.put_name_tags(k.prefix, parts);
     PERFORM freshet.put_stamp(part) FROM (SELECT unnest(untested) UNION SELECT unnest(lacking)) AS changed(part);
   END IF;
