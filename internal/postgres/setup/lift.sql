@@ -41,7 +41,8 @@ END
 $$;
 
 -- A session's currval of this counts its commands where a setting cannot, since no rollback undoes it.
-CREATE UNLOGGED SEQUENCE IF NOT EXISTS freshet.commands MINVALUE 0;
+-- Were it unlogged, PostgreSQL 16 could not dump it after a promotion.
+CREATE SEQUENCE IF NOT EXISTS freshet.commands MINVALUE 0;
 
 -- Returns how often the session has called it with the same text, since it last did with another.
 CREATE OR REPLACE FUNCTION freshet.count_call(identity text) RETURNS integer
