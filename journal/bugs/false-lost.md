@@ -1,6 +1,6 @@
 # false-lost: A failover that lost nothing gives `LOST` (open)
 
-These seeds are only partly traced, and may have several causes. `TestSeedsOfOpenBugs` keeps the first. The last two pass at abfb9ad, which may be only timing.
+These seeds are only partly traced, and may have several causes. `TestSeedsOfOpenBugs` keeps 17754092, which no longer shows it, and 19100247. Seeds 17398885 and 17420138 pass too. Any of that may be only timing.
 
 | Seed | Fails at | History |
 | --- | --- | --- |
@@ -8,3 +8,6 @@ These seeds are only partly traced, and may have several causes. `TestSeedsOfOpe
 | 17673940, random with look-ups | abfb9ad | Two servers take timeline 3 at different forks, and the record goes from one to the other. The token is from before either fork, but names timeline 3. |
 | 17398885, random | e8218b0 | Under a quorum, a promoted server is at once rebuilt from a backup. The token is exactly at its fork. |
 | 17420138, uneven crash | e8218b0 | Under a quorum, a session reads on a promoted server before its admission, while one keeper still reports the old timeline. |
+| 19100247, promotions | 983ee29 | The token is [recorded](../recorded-tokens.md). With no interlock, two servers have timeline 4 from one fork. The node follows the one without the write, and the model's primary has it. Why it follows that one was not traced. |
+| 19100499, promotions with look-ups | 983ee29 | A reader's token lies one byte past a fork. Its run has no note. |
+| 19100568, promotions with look-ups | 983ee29 | A reader's token is from one of two servers with timeline 14, and the node follows the other. |
