@@ -17,6 +17,8 @@ A test then showed the same with no node running, or a frozen one. So a take als
 ## Cost
 Writes that the move did carry are reported too. The write is still acknowledged.
 If no node saw both claims, it is reported only if the take compared rows, and the second release has the first one's epoch, as when the restore undid just that move.
+Otherwise the claims look like those of a bucket that went by way of a shard which has since been removed. To tell those apart, a receipt would have to name its shard. That was not built.
 
 ## Test
+`TestAWriteToAMovedBucketIsReportedThoughAnUnseenRestoreUndidTwoMoves` is expected to fail.
 `TestAWriteToAMovedBucketOnARestoredShardIsReported` and `TestAWriteToAMovedBucketIsReportedThoughNoNodeSawTheRestore` fail without the fix.

@@ -3,6 +3,7 @@ package e2e
 import (
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/origin"
 )
 
@@ -74,4 +75,19 @@ func TestAWriteToAMovedBucketIsReportedThoughNoNodeSawTheRestore(t *testing.T) {
 		c.reads(c.resume(kept).Get, "trips:8", tripRow(8, 1))
 		c.reads(c.resume(elsewhere).Get, "trips:2", tripRow(2, 1))
 	})
+}
+
+func TestAWriteToAMovedBucketIsReportedThoughAnUnseenRestoreUndidTwoMoves(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, layout{shards: 2, settings: fourBuckets})
+	old, owner := c.shards[0], c.shards[1]
+	restore := old.snapshot(old.Primary())
+	owner.exec(old.release("{2}"))
+	owner.exec(old.release("{0}"))
+	restore()
+	loser := c.tokenOf(old.Primary(), 4, 1)
+	old.release("{0, 2}")
+	c.start(1)
+	c.follows("trips:4", tripRow(4, 0))
+	knownbug.Expect(t, "L302", c.untold(c.resume(loser), "trips:4"))
 }
