@@ -158,3 +158,15 @@ func TestABriefRowFilterHidesNoWriteFromASetUpWithoutTheEventTrigger(t *testing.
 	t.Parallel()
 	check(t, readAfterBriefFilter(t, disableTrigger, true))
 }
+
+func TestAWriteThatFollowsADetachInItsTransactionIsNeverServed(t *testing.T) {
+	t.Parallel()
+	c := preparePartitionedTrips(t)
+	c.start(1)
+	c.warm("trips:1")
+	c.shards[0].exec("ALTER TABLE trips DETACH PARTITION rest; UPDATE rest SET rev = 1; INSERT INTO rest VALUES (2, 0)")
+	for _, read := range []reader{c.client.GetStrict, c.client.Get} {
+		c.reads(read, "trips:2", absent)
+		c.reads(read, "trips:1", absent)
+	}
+}

@@ -126,7 +126,9 @@ func TestPartitionsInBothPublicationModes(t *testing.T) {
 	r.expect("CREATE TABLE later PARTITION OF trips FOR VALUES FROM (200) TO (300); INSERT INTO later VALUES (201)", "invalidate trips:201")
 	r.learn()
 	r.expect("UPDATE later SET body = 'b'", `put trips:201 {"id":201,"body":"b"}`)
-	r.expect("ALTER TABLE trips DETACH PARTITION later; COMMIT; DELETE FROM later")
+	// It stays listed until the commit, whose change of the catalog has the keeper drop what was streamed.
+	r.expect("ALTER TABLE trips DETACH PARTITION later; DELETE FROM later", "delete trips:201")
+	r.expect("INSERT INTO later VALUES (201)")
 	r.expect("TRUNCATE low", "table trips")
 
 	// Under the parent's name, a change does not say which partition it is in.
