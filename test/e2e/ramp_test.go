@@ -142,6 +142,9 @@ func (s *rampStore) request(random *rand.Rand, user, process int, session *fresh
 // visit is one session of a user, whose requests mostly go to one process. The watcher of a quiet trip does not stay long.
 func visit(ctx context.Context, random *rand.Rand, stores [2]*rampStore, user int) (events []rampEvent) {
 	token, process, requests := caughtUp(4*rampLag), random.IntN(rampProcesses), [...]int{300, 300, 40}[user%3]
+	if user/6%2 == 0 {
+		token = "" // It needs the primary at first, so these alone would seldom meet the replica.
+	}
 	for ; len(events) < requests && ctx.Err() == nil; time.Sleep(time.Duration(random.IntN(200)) * time.Millisecond) {
 		if random.IntN(10) == 0 {
 			process = random.IntN(rampProcesses)
@@ -189,6 +192,13 @@ func judgeRamp(events []rampEvent) error {
 
 func TestSessionsKeepTheirPromisesThroughARandomRamp(t *testing.T) {
 	t.Parallel()
+	t.Run("quick", func(t *testing.T) { ramp(t, 0) })
+	// Busy sessions stay on Freshet at Ready, until no process remembers a share that had moved them.
+	t.Run("with a rest at Ready", func(t *testing.T) { ramp(t, 10*time.Second+4*rampLag) })
+}
+
+func ramp(t *testing.T, rest time.Duration) {
+	t.Parallel()
 	stores := [2]*rampStore{newRampStore(t, 0), newRampStore(t, 1)}
 	random := rand.New(rand.NewPCG(*rampSeed, 0))
 	split := func() *rand.Rand { return rand.New(rand.NewPCG(random.Uint64(), 0)) }
@@ -232,8 +242,7 @@ func TestSessionsKeepTheirPromisesThroughARandomRamp(t *testing.T) {
 			}
 		}
 		if step == 2*top-2 {
-			// Busy sessions stay on Freshet at Ready, until no process remembers a share that had moved them.
-			time.Sleep(10*time.Second + 4*rampLag)
+			time.Sleep(rest)
 		}
 	}
 	stop()
