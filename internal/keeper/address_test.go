@@ -93,3 +93,27 @@ func TestALoneMembersSuccessorThatIsAdmittedByHandNeedsNoEtcd(t *testing.T) {
 		t.Error("it does not spend")
 	}
 }
+
+func TestAServerThatTheAddressHasLeftIsNotNamedWhenItIsSplitOff(t *testing.T) {
+	s := newLone(t)
+	left := &s.samples[a]
+	left.Primary, left.Started, left.Booted = false, 9, 9
+	s.pass(time.Second)
+
+	// Another server takes the address and is named, and this one follows it.
+	s.promote(a)
+	left.Primary, left.Interlock.Closed, s.dialsReach = false, false, 20
+	named := s.config.Record.Name(s.server(a), left.History)
+	named.Count++
+	s.config.Record = named
+	s.Reconfigure(s.now, s.config)
+	s.pass(200 * time.Millisecond)
+
+	s.promote(a)
+	if s.pass(time.Second); !s.config.Record.History.Equal(named.History) {
+		t.Fatalf("the record is %+v", s.config.Record)
+	}
+	s.dialsReach = 0
+	s.pass(time.Second)
+	s.wantAdmitted(t, a)
+}

@@ -18,7 +18,7 @@ The record notes where the primary's log ended when it struck a successor off. A
 The note goes once the primary has answered for 2 s more. To keep successors for longer, with no such test, would admit a copy that was split off.
 
 ## Cost
-One more write to etcd for each replica that falls silent. A replica that lags behind that point still needs the command. To a new keeper, its old promotion and early fork are just those of a copy that was split off.
+One more write to etcd for each replica that falls silent. A replica that lags behind that point still needs the command. To a new keeper, its old promotion and early fork are just those of a copy that was split off. Seed 19100172 of the same test shows that at 983ee296.
 
 ## Test
 `TestAFailoverIsAdmittedWhoseReplicasWereHeardLast` was expected to fail before. `TestAFailoverToALateReplicaThatWasOutOfSightIsAdmitted` still is.

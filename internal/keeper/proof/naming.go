@@ -120,7 +120,14 @@ func (n namer) leadsAlone(i int) bool {
 func (n namer) allCurrent() bool { return n.count(n.Leadership.current) == n.inService() }
 
 // succeeds reports whether a primary has been promoted from the record's history, or supplants the named member.
+// At the named address, a connection from before the naming shows neither:
+//
+//  1. A restarts as a standby, and this keeper connects to it. B is promoted, takes the address, and is named by the other.
+//  2. A follows B, and is then split off. It still answers this keeper.
 func (n namer) succeeds(i int) bool {
+	if i == n.Leadership.named() && !n.members[i].reachedSince(n.Leadership.record.namedAt) {
+		return false
+	}
 	return n.members[i].History.Descends(n.Leadership.record.History) && !n.Leadership.hasLost(i) || n.supplants(i)
 }
 
