@@ -55,7 +55,7 @@ func absentKey(shard keyspace.Shard, name string) string {
 	return outKey(shard, config.Member{Name: name, URL: name})
 }
 
-// carryMarksByName returns the changes by which a mark stays with its member's name, when that leaves the list, joins it or gets an address that is new to it.
+// carryMarksByName returns the changes by which a mark stays with its member's name, when that leaves the list, joins it or gets another address.
 func (r *records) carryMarksByName(shard keyspace.Shard, was, next []config.Member) (changes []change) {
 	find := func(members []config.Member, name string) int {
 		return slices.IndexFunc(members, func(m config.Member) bool { return m.Name == name })
@@ -69,8 +69,15 @@ func (r *records) carryMarksByName(shard keyspace.Shard, was, next []config.Memb
 		switch before, absent := find(was, m.Name), absentKey(shard, m.Name); {
 		case before < 0 && r.marks[absent]:
 			changes = append(changes, setMark(outKey(shard, m), true), setMark(absent, false))
-		case before >= 0 && was[before].Out && !slices.ContainsFunc(was, m.SameServer):
+		case before < 0, was[before].SameServer(m):
+		case was[before].Out:
 			changes = append(changes, setMark(outKey(shard, m), true))
+		default:
+			for mark := range r.marks {
+				if subjectOf(mark) == subjectOf(outKey(shard, m)) {
+					changes = append(changes, setMark(mark, false)) // It has gone with the name that had this address.
+				}
+			}
 		}
 	}
 	return changes

@@ -153,3 +153,22 @@ func TestAMarkStaysWithItsMembersNameUnderPatroni(t *testing.T) {
 	must(t, c.MarkOut(t.Context(), 0, "c", false))
 	arrives("c", "c", false)
 }
+
+func TestAMarkFollowsItsNameToAnotherMembersAddress(t *testing.T) {
+	w := newWorld(t)
+	c := w.joinManaged("n", managedStore, "a", "b", "c")
+	must(t, c.MarkOut(t.Context(), 0, "c", true))
+	for range 2 {
+		eventually(t, "the names are swapped", func() bool {
+			was := c.View().Standing(0)
+			next := slices.Clone(was.Spec.Members)
+			next[1].Name, next[2].Name = next[2].Name, next[1].Name
+			return c.ChangeMembers(t.Context(), 0, was, next) == nil
+		})
+		for _, m := range c.View().Spec.Shards[0].Members {
+			if m.Out != (m.Name == "c") {
+				t.Fatalf("the member is %+v", m)
+			}
+		}
+	}
+}

@@ -11,10 +11,11 @@ A marked member is not probed, so a new seal leaves it unsealed, and an unsealed
 
 ## Fix
 A change of members from Patroni carries the marks with it, in the same transaction. A name that gets a new address takes its mark along. One that leaves the list keeps a mark with no address, which falls on it when it returns.
+The first fix missed a name that took another member's address, and left the mark on that member. A second tester (a model) found that, as Z401.
 To match marks by name when they are read was rejected, since nodes of def741c would then disagree about who is in service.
 
 ## Cost
 A new server that takes a removed member's name starts marked out, until `freshet member in`. That command also works on a name that is not listed. A node of def741c deletes such a name's mark.
 
 ## Test
-`TestAMarkStaysWithItsMembersNameUnderPatroni` failed before. It replaces a test that expected the member to stay listed.
+`TestAMarkStaysWithItsMembersNameUnderPatroni` and `TestAMarkFollowsItsNameToAnotherMembersAddress` failed before. The first replaces a test that expected the member to stay listed.
