@@ -24,8 +24,9 @@ SELECT 'interlock', 0, to_json(f) FROM (
 UNION ALL
 SELECT 'guards', 0, to_json(f) FROM (
   SELECT oid, NOT freshet.has_triggers(oid, '%timeline%') AS unsealed,
-    -- A partition that was detached and attached unseen lacks the stamp that its table has.
-    NOT freshet.has_triggers(oid, '%bucket%') OR ARRAY[pg_partition_root(oid)::oid] = ARRAY(
+    -- A partition that was detached and attached unseen lacks the stamp that its table has. So does a dumped one, but its own trigger is newer than its link.
+    NOT freshet.has_triggers(oid, '%bucket%') OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = r.oid AND tgname = 'freshet_truncate' AND age(xmin) > age(link::xid) OFFSET 0)
+    AND ARRAY[pg_partition_root(oid)::oid] = ARRAY(
       SELECT part FROM unnest(ARRAY[r.oid, pg_partition_root(r.oid)::oid]) part WHERE (SELECT true FROM pg_description
         WHERE classoid = 'pg_trigger'::regclass AND objoid = (SELECT oid FROM pg_trigger WHERE tgrelid = part AND tgname = 'freshet_insert'))) AS unconfined,
     (SELECT bool_or(tgenabled <> 'A') FROM pg_trigger WHERE tgrelid = r.oid AND tgname = ANY (freshet.trigger_names())) AS disabled

@@ -71,18 +71,23 @@ BEGIN
 END
 $$;
 
--- Keeps other transactions from altering the publication, unless one already has.
+-- Takes the locks that a listing needs, unless another transaction has one.
 CREATE OR REPLACE FUNCTION freshet.try_to_lock_listing() RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' AS $$
+DECLARE
+  wrong regclass;
 BEGIN
   COMMENT ON PUBLICATION freshet_partitions IS NULL;
+  FOR wrong IN SELECT part FROM freshet.mislisted(NULL) WHERE pg_table_is_visible(part) IS NOT NULL LOOP
+    EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE NOWAIT', wrong);
+  END LOOP;
   RETURN true;
 EXCEPTION WHEN lock_not_available OR deadlock_detected OR undefined_object THEN
   RETURN false;
 END
 $$;
 
--- A commit has its tables locked, so it may not wait for a long migration that has altered the publication. It leaves its partitions
+-- A commit has its tables locked, so it may not wait for a long migration that has such a lock. It leaves its partitions
 -- to that one's commit, and a function for each, which has the nodes serve it meanwhile.
 CREATE OR REPLACE FUNCTION freshet.finish_listing(chore tid) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$

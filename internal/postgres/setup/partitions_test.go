@@ -76,3 +76,15 @@ func TestANewPartitionWaitsForNoOtherTablesKey(t *testing.T) {
 	expect(t, m, listedPartitions, "early cheap")
 	expect(t, m, "SELECT count(*) FROM pg_proc WHERE proname LIKE 'unlisted%'", "0")
 }
+
+func TestANewPartitionWaitsForNoOtherThatWasLeftUnlisted(t *testing.T) {
+	t.Parallel()
+	m := startWithSchema(t, shardtest.SpecOf(t, 1, "trips", "fares"), partitioned+"; CREATE TABLE fares (id int PRIMARY KEY) PARTITION BY LIST (id)")
+	long := pgtest.Connect(t, m.DSN)
+	run(t, long, "BEGIN; ALTER TABLE trips DROP CONSTRAINT trips_pkey")
+	pgtest.Exec(t, m, "CREATE TABLE cheap PARTITION OF fares DEFAULT")
+	run(t, long, "ROLLBACK; BEGIN; ALTER TABLE fares ADD note text")
+	pgtest.Exec(t, m, "SET lock_timeout = '5s'; CREATE TABLE late PARTITION OF trips DEFAULT")
+	run(t, long, "COMMIT")
+	expect(t, m, listedPartitions, "early cheap late")
+}
