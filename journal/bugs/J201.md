@@ -14,7 +14,9 @@ Patroni's leader is added without waiting for that. Its old address stays listed
 
 That needed no command at first. Since [D203](D203.md), a server that never followed the last primary is not named unasked, and to the record the new address is such a server.
 So when the record names an address that has been left, the node gives the order that the callback meant (`patroni/moved.go`). The old address must be silent, and one member in service must answer as a primary, on the record's timeline or a later one.
-Every Patroni that answers must call it the leader, as for the callback's `on_start`. A record that is doubted or has a rival is left alone.
+Every Patroni that answers must call it the leader, as for the callback's `on_start`. A record that is doubted or has another rival is left alone.
+At first any rival stopped the order. A second tester (a model) showed, as Z403, that a primary which only restarts and goes on writing becomes one itself.
+If such a primary, with no promotion and no callback, takes a replica's former address, it still needs `freshet promoted`: no address counts as left. That has no test yet.
 
 ## Cost
 The old address counts towards the most members that a shard may have, until it is removed.

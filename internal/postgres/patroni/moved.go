@@ -22,7 +22,7 @@ func vacatedName(m config.Member) string { return fmt.Sprintf("%.63s", m.Server(
 // It takes Patroni's word on the same terms as the callback does for a server that has started.
 func MovedLeader(ctx context.Context, node *config.Node, shard config.Shard, record protocol.Record) (name string, err error) {
 	vacated := func(m config.Member) bool { return m.Server() == record.Server && m.Name == vacatedName(m) }
-	if !record.Believed() || len(record.Rivals) > 0 || !slices.ContainsFunc(shard.Members, vacated) {
+	if !record.Believed() || !slices.ContainsFunc(shard.Members, vacated) {
 		return "", nil
 	}
 	c := comparison{shard: shard, record: record, known: examineAll(ctx, node, shard.Members)}
@@ -39,6 +39,8 @@ func (c comparison) heir() (name string) {
 		case m.Server() == c.record.Server && c.checkGone(i) != nil:
 			return ""
 		case !s.primary || s.checkBelongs(c.shard.Patroni, c.system()) != nil:
+		case slices.ContainsFunc(c.record.Rivals, func(rival string) bool { return rival != m.Server() }): // Its own writes make it one.
+			return ""
 		case name != "", m.Out, s.timeline < c.record.History.Timeline:
 			return ""
 		default:

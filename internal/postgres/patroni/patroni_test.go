@@ -151,13 +151,14 @@ func TestWhoTakesThePlaceOfAVacatedAddress(t *testing.T) {
 		"the old address answers":    func(c *comparison) { c.known[0] = c.known[1] },
 		"there is a second primary":  func(c *comparison) { c.known[1].primary = true },
 		"it has an earlier timeline": func(c *comparison) { c.known[2].timeline = 1 },
+		"another is a rival":         func(c *comparison) { c.record.Rivals = []string{"d:5432", "b:5432"} },
 		"it is marked out":           func(c *comparison) { c.shard.Members[2].Out = true },
 		"it is of another system":    func(c *comparison) { c.known[2].system = 1 << 50 },
 	} {
 		members := []config.Member{{Name: "a:5432", URL: "postgres://a"}, {Name: "b", URL: "postgres://b"}, {Name: "a", URL: "postgres://d"}}
 		c := comparison{
 			shard:  config.Shard{Patroni: &config.Patroni{}, Members: members},
-			record: protocol.Record{Server: "a:5432", History: wal.History{System: 7, Timeline: 2}},
+			record: protocol.Record{Server: "a:5432", History: wal.History{System: 7, Timeline: 2}, Rivals: []string{"d:5432"}},
 			known:  []server{{err: errors.New("down")}, {system: 7, timeline: 2}, {system: 7, timeline: 2, primary: true}},
 		}
 		if change(&c); (c.heir() != "") != (name == "") {
