@@ -85,7 +85,7 @@ func (a *Audit) note(r record) error {
 		a.firstWhole = cmp.Or(a.firstWhole, p.main.xid())
 	case r.manager == transactionManager && (op == commit || op == commitPrepared || op == abort || op == abortPrepared):
 		return a.end(r, p, r.end > a.Fork && (op == commit || op == commitPrepared))
-	case r.xid != 0 && a.writes(r, p.file):
+	case r.xid != 0 && writesBeside(a.statistics, r, p.file):
 		if a.writers[r.xid] = true; len(a.writers) > maxOpen {
 			return errTooManyOpen
 		}
@@ -109,9 +109,9 @@ func (a *Audit) end(r record, p payload, counts bool) error {
 	return nil
 }
 
-// writes reports whether a record may change a row that the shard's database sees, other than the planner's statistics.
-func (a *Audit) writes(r record, f file) bool {
-	seen := f.Database == 0 || f.Database == a.statistics[0].File.Database
-	isStatistics := slices.ContainsFunc(a.statistics, func(s storage) bool { return s.File == f })
+// writesBeside reports whether a record may change a row that the shard's database sees, other than the planner's statistics.
+func writesBeside(statistics []storage, r record, f file) bool {
+	seen := f.Database == 0 || f.Database == statistics[0].File.Database
+	isStatistics := slices.ContainsFunc(statistics, func(s storage) bool { return s.File == f })
 	return r.changesRows() && seen && !isStatistics || r.manager >= firstCustomManager
 }

@@ -32,6 +32,8 @@ type decoder struct {
 	origin.ScoutStart
 	// sameCatalog is the request's.
 	sameCatalog bool
+	// statistics describes statisticsOIDs, under sameCatalog. ANALYZE announces a change of the catalog, and writes nothing else.
+	statistics []storage
 	// open has an element for each transaction and subtransaction that may have touched a cached table.
 	open map[origin.XID]*writes
 	// backlog gathers the commits up to Described but for the recent ones, and the last of them ended at backlogEnd. There may be
@@ -53,6 +55,8 @@ type writes struct {
 	changes.Set
 	locked  []string
 	altered bool
+	// wrote says that it has changed a row other than those of the statistics. It is noted only under sameCatalog.
+	wrote bool
 }
 
 func newDecoder(tables *tables, start origin.ScoutStart, memory *changes.Memory) *decoder {
@@ -111,6 +115,9 @@ func (d *decoder) decode(r record) error {
 }
 
 func (d *decoder) write(r record, p payload) error {
+	if d.sameCatalog && writesBeside(d.statistics, r, p.file) {
+		d.writes(r.xid).wrote = true
+	}
 	if slices.Contains(d.tables.catalogs, p.file) {
 		d.writes(r.xid).altered = true
 	}
@@ -172,7 +179,8 @@ func (d *decoder) end(r record, p payload) (err error) {
 	}
 	op := r.info & operationMask
 	wanted := (op == commit || op == commitPrepared) && r.end > d.After
-	if wanted && altered && d.sameCatalog {
+	wrote := func(xid origin.XID) bool { return d.open[xid] != nil && d.open[xid].wrote }
+	if wanted && altered && d.sameCatalog && slices.ContainsFunc(d.xids, wrote) {
 		return errCatalog
 	}
 	var all *writes

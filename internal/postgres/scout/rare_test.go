@@ -102,6 +102,7 @@ func TestAScoutThatIsToKeepToOneCatalogEndsBeforeAnyChangeOfIt(t *testing.T) {
 	startStream(t, shard)
 	scout := ask(t, replica(shard), origin.ScoutRequest{Restart: origin.Restart{After: after}, SameCatalog: true})
 	shard.Exec("INSERT INTO trips VALUES ('x', 0, 1)")
+	shard.Exec("ANALYZE trips")
 	scout.reach(shard.Flushed())
 	// This locks no table.
 	shard.Exec("ALTER TYPE state RENAME VALUE 'paid' TO 'settled'")

@@ -54,10 +54,17 @@ func Connect(ctx context.Context, target postgres.Target, purpose postgres.Purpo
 
 // Run scouts on a member until ctx ends or it can go no further, and always returns an error.
 func Run(ctx context.Context, target postgres.Target, request origin.ScoutRequest, sink Sink) error {
+	var statistics []storage
+	if request.SameCatalog {
+		var err error
+		if statistics, err = describeStatistics(ctx, target); err != nil {
+			return fmt.Errorf("scout on %s: %w", target, err)
+		}
+	}
 	sender, p, err := prepare(ctx, target, request)
 	if err == nil {
 		d := newDecoder(p.tables, p.ScoutStart, cmp.Or(target.Pending, new(changes.Memory)))
-		d.sameCatalog = request.SameCatalog
+		d.sameCatalog, d.statistics = request.SameCatalog, statistics
 		defer d.close()
 		err = follow(ctx, sender, p, d, sink)
 	}
