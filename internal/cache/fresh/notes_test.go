@@ -70,3 +70,12 @@ func TestADumpsNoteFromALongerLogVouchesForNoRecordedToken(t *testing.T) {
 		t.Errorf("fate %d with a record, and %d without", kept, gone)
 	}
 }
+
+func TestARecordFromPastThePresentRunsStartVouchesForNothing(t *testing.T) {
+	v := viewAfter(begins(wal.History{System: 1, Timeline: 1}, protocol.Incarnation{Booted: thirdRun, Resumed: 100}, 900), func(v *View) {
+		v.Lineage.Heed([]origin.Note{{Booted: unseenRun, Began: 200, Reach: 400}, {Booted: thirdRun, Began: 800}}, 0)
+	}, advances(Progress{Held: 900, Seen: arrival}))
+	if got := v.fateOfWrite(unseenRun, 1, 401); got != lost {
+		t.Errorf("fate %d", got)
+	}
+}

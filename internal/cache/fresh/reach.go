@@ -22,7 +22,7 @@ func (v *View) hasRecordOf(part *token.Part) bool {
 	for _, note := range g.notes {
 		ours := !note.Replaced && (note.Upgraded || part.Database == 0 || part.Database == token.DatabaseOf(v.History.System))
 		if ours && token.IncarnationOf(note.Booted) == part.Incarnation && part.Asks() <= note.Reach {
-			return !g.resetSince(note)
+			return !g.resetSince(note) && part.Asks() <= g.Resumed() // A record from past the present run's start has come by a dump.
 		}
 	}
 	return false

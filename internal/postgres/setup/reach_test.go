@@ -94,3 +94,14 @@ func TestADumpIsNoUpgradeThoughItGetsTheSameOids(t *testing.T) {
 		t.Error("a table's restore counts at its position in another log")
 	}
 }
+
+func TestATablesRestoreCountsOnlyAtAPositionThatTheLogHas(t *testing.T) {
+	t.Parallel()
+	primary := start(t, specOf(1), 0)
+	pgtest.Exec(t, primary, "SELECT freshet.note_restore()")
+	pgtest.Exec(t, primary, pgtest.Value[string](t, primary, // as a dump from a longer log does
+		"SELECT format('COMMENT ON SEQUENCE freshet.noted IS %L', obj_description('freshet.noted'::regclass, 'pg_class') || '0')"))
+	if pgtest.Value[bool](t, primary, "SELECT freshet.table_restored() IS NOT NULL") {
+		t.Error("every new token would lie before it")
+	}
+}

@@ -6,6 +6,7 @@ CREATE OR REPLACE FUNCTION freshet.table_restored() RETURNS bigint
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT found[2]::bigint FROM regexp_match(obj_description('freshet.noted'::regclass, 'pg_class'), '^In database ([0-9]{1,13}) a table was restored at ([0-9]{1,18})$') found
   WHERE freshet.same_contents(found[1]::bigint << 21, freshet.run_marks())
+    AND found[2]::bigint <= CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_insert_lsn() END - '0/0'
 $$;
 
 CREATE OR REPLACE FUNCTION freshet.note_restore() RETURNS void
