@@ -41,6 +41,8 @@ type facts struct {
 	links      []linksFact
 	epoch      keyspace.Epoch
 	database   databaseFact
+	// listedBy has, for each Filterable table, the xmin of setup.PartitionsPublication if that has every write.
+	listedBy map[oid]string
 	// interlocked is as in request.
 	interlocked bool
 	// shard is zero until the set-up SQL has run.
@@ -167,6 +169,7 @@ type columnFact struct {
 	Readable  bool
 }
 
+// publishedFact is hashed as it prints, so with another field, two releases' keepers would disagree on every table.
 type publishedFact struct {
 	OID, Relation oid
 	// Changed is the xmin of the publication's own row.
@@ -179,8 +182,6 @@ type publishedFact struct {
 	Filterable bool
 	// EventTrigger is the xmin of that trigger's row, if the table is Filterable and the trigger always fires.
 	EventTrigger string `json:"event_trigger"`
-	// Partitions is the xmin of setup.PartitionsPublication, if the table is Filterable and that has every write.
-	Partitions string
 }
 
 // usedFact tells apart the versions of a user-defined type's labels or fields.
@@ -316,7 +317,7 @@ func (q request) query(ctx context.Context, conn *pgconn.PgConn) (*facts, error)
 	}
 	size := len(q.known)
 	f := &facts{interlocked: q.interlocked, ofConfig: map[int]uint64{}, ofPublished: map[oid]uint64{}, ofType: map[oid]uint64{}, ofRelation: make(map[place]uint64, size),
-		published: map[oid]publishedFact{}, keys: make(map[oid]keyFact, size), used: map[oid]usedFact{}, types: map[oid]typeFact{},
+		published: map[oid]publishedFact{}, listedBy: map[oid]string{}, keys: make(map[oid]keyFact, size), used: map[oid]usedFact{}, types: map[oid]typeFact{},
 		interlocks: map[int]interlockFact{}, guards: make(map[oid]guardFact, size)}
 	for _, values := range rows {
 		hash, err := strconv.ParseInt(values[1], 10, 64)
@@ -358,6 +359,9 @@ func (f *facts) add(kind string, hash uint64, body []byte) (err error) {
 	case "published":
 		published := decode[publishedFact](body, &err)
 		f.published[published.Relation], f.ofPublished[published.Relation] = published, hash
+		if err == nil {
+			f.listedBy[published.Relation] = decode[struct{ Partitions string }](body, &err).Partitions
+		}
 	case "keys":
 		key := decode[keyFact](body, &err)
 		f.keys[key.OID] = key

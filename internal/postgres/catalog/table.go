@@ -88,14 +88,14 @@ func (f *facts) checkPublished(tree []relationFact, name sqltext.Relation) error
 			"run ALTER EVENT TRIGGER freshet ENABLE ALWAYS, or %s", name, runSetup)
 	}
 	if published.Filterable && f.shard.Format >= listingFormat {
-		return checkListed(published, tree)
+		return f.checkListed(tree)
 	}
 	return nil
 }
 
 // checkListed reports a partition whose writes a row filter could hide with no trace.
-func checkListed(published publishedFact, tree []relationFact) error {
-	if published.Partitions == "" {
+func (f *facts) checkListed(tree []relationFact) error {
+	if f.listedBy[tree[0].OID] == "" {
 		return fmt.Errorf("publication %s is missing or altered, so a row filter could hide a partition's writes; %s", setup.PartitionsPublication, runSetup)
 	}
 	for _, r := range tree {
@@ -162,7 +162,7 @@ func (f *facts) table(spec config.Spec, index int, tree []relationFact) (*table,
 	if err := cmp.Or(f.checkShard(spec), f.checkPublished(tree, name)); err != nil {
 		return nil, err
 	}
-	t.plan = fill.Plan{Relation: name, OID: uint32(root.OID), KeyOID: uint32(root.KeyOID), Listed: f.published[root.OID].Partitions != "",
+	t.plan = fill.Plan{Relation: name, OID: uint32(root.OID), KeyOID: uint32(root.KeyOID), Listed: f.listedBy[root.OID] != "",
 		Partitioned: root.Kind == partitionedTable, Whole: len(configured.Columns) == 0, Reference: configured.Reference != nil}
 
 	columns, err := f.columnsOf(index, t.plan)

@@ -148,6 +148,9 @@ func (f *facts) publicationMark(tree []relationFact) (m origin.Mark) {
 		if published, ok := f.published[r.OID]; ok {
 			m = mark(m, published)
 		}
+		if by := f.listedBy[r.OID]; by != "" {
+			m = mark(m, by)
+		}
 		if r.listedLate() {
 			m = markNumbers(uint64(m), xxhash.Sum64String(r.Listing))
 		}
