@@ -20,8 +20,10 @@ To release all fills at once was rejected: it would serve a commit whose wait wa
 Without scouts, reads are refused. The primary's stream could name the keys, but a new one cannot start while a commit waits, and the one keeper of a lone node has the replica's.
 To take what the primary shows for all that is acknowledged is not enough either: the replica may have shown a session a commit that still waits.
 
+With scouts and no waiting commit, a pair's misses were refused for about the first 10 s. That is not traced. It is as long as a keeper keeps a new stream that it cannot validate.
+
 ## Cost
 Such a row's token names log that only the primary has. Under `acks: primary`, a failover that discards that log gives the reader `LOST`.
 
 ## Test
-`TestMissesGoOnWhileTheOnlySynchronousReplicaIsDown` and, in the simulator, `TestMissesGoOnWhileNoReplicaReceivesTheLog` failed before. `TestWithoutScoutsReadsGoOnWhileTheOnlySynchronousReplicaIsDown` is expected to fail.
+`TestMissesGoOnWhileTheOnlySynchronousReplicaIsDown` and, in the simulator, `TestMissesGoOnWhileNoReplicaReceivesTheLog` failed before. `TestWithoutScoutsReadsGoOnWhileTheOnlySynchronousReplicaIsDown` and `TestMissesGoOnAtOnceWhenTheOnlyReplicaIsLostWithNoCommitWaiting` are expected to fail.

@@ -35,3 +35,17 @@ func TestWithoutScoutsReadsGoOnWhileTheOnlySynchronousReplicaIsDown(t *testing.T
 	c := loseOnlyReplica(t, 3, pgtest.Options{Replicas: 1, NoScouts: true})
 	knownbug.Expect(t, "P203", knownbug.ByChance(c.firstRefusal("trips:2", tripRow(2, 0))))
 }
+
+func TestMissesGoOnAtOnceWhenTheOnlyReplicaIsLostWithNoCommitWaiting(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, layout{store: pgtest.Options{Replicas: 1}})
+	s := c.sealed(3)
+	c.warm("trips:1")
+	s.Members[1].Kill()
+	s.exec("BEGIN; UPDATE trips SET rev = 1 WHERE id = 3; ROLLBACK")
+	s.exec("SELECT pg_sleep(3)") // The proofs from before the loss must have run out.
+	c.follows("trips:1", tripRow(1, 0))
+	broken := c.firstRefusal("trips:2", tripRow(2, 0))
+	c.follows("trips:2", tripRow(2, 0))
+	knownbug.Expect(t, "P203", knownbug.ByChance(broken))
+}
