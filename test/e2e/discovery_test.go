@@ -16,11 +16,13 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/sandbox/relay"
@@ -398,4 +400,31 @@ func TestAPrimaryThatReturnsAtANewAddressIsServedWithNoCommand(t *testing.T) {
 			return complain(len(status.Shards[0].Members) == len(s.listed), "the members are %+v", status.Shards[0].Members)
 		})
 	})
+}
+
+func TestAPrimaryThatRestartsAtAReplicasFormerAddressIsServedWithNoCommand(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, async)
+	s, p := c.shards[0], c.scriptPatroni(1)
+	after := slices.Clone(s.listed)
+	left, taken := c.curtain(s, 0), c.curtain(s, 1)
+	p.tellAll(s.listed...)
+	c.launch()
+	c.awaitFresh()
+	c.awaitSealed()
+	left.close()
+	taken.close()
+	s.restart(s.Primary())
+	taken.behind, after[0].url = s.Primary().Addr, s.listed[1].url
+	taken.open()
+	p.tellAll(after...)
+	c.writeOnceAdmitted(s.Primary().DSN, 1)
+	var refusal error
+	for end := time.Now().Add(8 * bound); time.Now().Before(end); {
+		s.setRev(1, 1)
+		if refusal = c.firstRefusal("trips:1", tripRow(1, 1)); refusal == nil {
+			break
+		}
+	}
+	knownbug.Expect(t, "J201", knownbug.ByChance(refusal))
 }
