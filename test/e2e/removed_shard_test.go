@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -74,46 +76,114 @@ func TestNodesThatStartAfterAShardsRemovalReportWhatItHadLost(t *testing.T) {
 	})
 }
 
-func TestRebuildingAnEmptiedShardChangesNoReportOfALoss(t *testing.T) {
-	variants(t, map[string]int{"with etcd": 2, "a lone node": 1}, func(t *testing.T, nodes int) {
-		c := prepare(t, layout{shards: 2, settings: fourBuckets})
-		emptied := c.shards[1]
-		emptied.exec("DELETE FROM freshet.badge")
-		rebuild := emptied.setAside()
-		c.setUp(emptied)
-		restore := emptied.snapshot(emptied.Primary())
-		c.start(nodes)
-		emptied.exec(padding)
-		loser := c.tokenOf(emptied.Primary(), 1, 1)
-		c.follows("trips:1", tripRow(1, 1))
-		restore()
-		survivor := c.tokenOf(emptied.Primary(), 3, 1)
-		c.follows("trips:3", tripRow(3, 1))
-		c.shards[0].asMover("UPDATE trips SET rev = 1 WHERE id = 3")
-		c.shards[0].exec(emptied.release("{1,3}"))
-		c.shards[0].setRev(5, 1)
-		c.follows("trips:5", tripRow(5, 1))
-		if nodes > 1 {
-			c.awaitAccount(func(account protocol.Remains) bool { return account.Handed })
-		}
-		// This waits until the node has heard from the emptied shard.
-		c.reads(c.resume(survivor).Get, "trips:3", tripRow(3, 1))
+// handOver is a tier whose shard 1 has lost a write to trip 1 and kept one to trip 3, and is to be emptied and rebuilt.
+type handOver struct {
+	*tier
+	survivor, loser string
+	wipe            func()
+}
 
-		rebuild()
-		c.setUp(emptied)
-		emptied.release("{1,3}") // The set-up gave them to it.
-		emptied.exec(c.shards[0].release("{2}"))
-		emptied.setRev(2, 1)
-		c.follows("trips:2", tripRow(2, 1))
-		judge := func() {
-			c.isToldOnce(loser, "trips:1", tripRow(1, 0))
-			c.reads(c.resume(survivor).Get, "trips:3", tripRow(3, 1))
+func prepareHandOver(t *testing.T, nodes int) *handOver {
+	t.Helper()
+	c := &handOver{tier: prepare(t, layout{shards: 2, settings: fourBuckets})}
+	emptied := c.shards[1]
+	emptied.exec("DELETE FROM freshet.badge")
+	c.wipe = emptied.setAside()
+	c.setUp(emptied)
+	restore := emptied.snapshot(emptied.Primary())
+	c.start(nodes)
+	emptied.exec(padding)
+	c.loser = c.tokenOf(emptied.Primary(), 1, 1)
+	c.follows("trips:1", tripRow(1, 1))
+	restore()
+	c.survivor = c.tokenOf(emptied.Primary(), 3, 1)
+	c.follows("trips:3", tripRow(3, 1))
+	return c
+}
+
+// settle waits until the surviving write is so old that no read waits for its shard.
+func (c *handOver) settle() {
+	c.Helper()
+	twin := c.resume(c.survivor)
+	eventually(c.T, func() error {
+		c.reads(twin.Get, "trips:3", tripRow(3, 1))
+		return complain(twin.Token() == "", "the token is still %q", twin.Token())
+	})
+}
+
+func (c *handOver) move() {
+	c.Helper()
+	c.shards[0].asMover("UPDATE trips SET rev = 1 WHERE id = 3")
+	c.shards[0].exec(c.shards[1].release("{1,3}"))
+	c.shards[0].setRev(5, 1)
+	c.follows("trips:5", tripRow(5, 1))
+	c.reads(c.resume(c.survivor).Get, "trips:3", tripRow(3, 1))
+}
+
+// awaitSeen waits until the hand-over is on record, or a lone node has seen both its steps and then heard from the emptied shard.
+func (c *handOver) awaitSeen() {
+	c.Helper()
+	if len(c.nodes) > 1 {
+		c.awaitAccount(func(account protocol.Remains) bool { return account.Handed })
+		return
+	}
+	c.logs(`given up buckets" shard=1 buckets=1,3 epoch=2`)
+	c.logs(`taken buckets" shard=0 buckets=1,3 epoch=3`)
+	// A loss is reported only once its shard has answered since the read came.
+	c.isToldOnce(c.loser, "trips:1", tripRow(1, 0))
+}
+
+func (c *handOver) rebuild() {
+	c.Helper()
+	emptied := c.shards[1]
+	c.wipe()
+	c.setUp(emptied)
+	emptied.release("{1,3}") // The set-up gave them to it.
+	emptied.exec(c.shards[0].release("{2}"))
+	emptied.setRev(2, 1)
+	c.follows("trips:2", tripRow(2, 1))
+}
+
+func TestRebuildingAnEmptiedShardChangesNoReportOfALoss(t *testing.T) {
+	type history struct {
+		nodes   int
+		settled bool
+	}
+	variants(t, map[string]history{
+		"with etcd":                       {nodes: 2},
+		"a lone node":                     {nodes: 1},
+		"a lone node and a settled write": {nodes: 1, settled: true},
+	}, func(t *testing.T, h history) {
+		c := prepareHandOver(t, h.nodes)
+		if h.settled {
+			c.settle()
 		}
-		if judge(); nodes > 1 {
+		c.move()
+		c.awaitSeen()
+		c.rebuild()
+		judge := func() {
+			c.isToldOnce(c.loser, "trips:1", tripRow(1, 0))
+			c.reads(c.resume(c.survivor).Get, "trips:3", tripRow(3, 1))
+		}
+		if judge(); h.nodes > 1 {
 			c.replaceNodes()
 			judge()
 		}
 	})
+}
+
+func TestAMovedWriteIsNotReportedIfItsShardIsRebuiltAtOnce(t *testing.T) {
+	t.Parallel()
+	c := prepareHandOver(t, 1)
+	c.settle()
+	c.move()
+	c.rebuild()
+	c.isToldOnce(c.loser, "trips:1", tripRow(1, 0))
+	row, err := c.answer(c.resume(c.survivor).Get, "trips:3")
+	if !errors.Is(err, freshet.ErrWriteLost) && (err != nil || string(row) != tripRow(3, 1)) {
+		t.Fatalf("got %s (%v), want the moved row", row, err)
+	}
+	knownbug.Expect(t, "UN4", knownbug.ByChance(err))
 }
 
 // A take proves that the rows of some release came along, but not that it was the release which the nodes saw.
