@@ -37,6 +37,8 @@ type Remains struct {
 	Segment wal.LSN
 	// Notes are those of that run.
 	Notes []origin.Note `json:",omitempty"`
+	// Unquorate is that run's, as in Incarnation. Unlike the rest of its Safe, no later keeper can find that again.
+	Unquorate wal.LSN `json:",omitempty"`
 	// TableRestored is as in origin.Ownership.
 	TableRestored wal.LSN `json:",omitempty"`
 	// Recorded is when it was put in etcd, by the clock of a node, or zero.
@@ -68,5 +70,5 @@ func (r *Remains) SaysAsMuch(other *Remains) bool {
 	}
 	sameBuckets := r.Epoch == other.Epoch && r.Emptied == other.Emptied && r.Handed == other.Handed && slices.Equal(r.Abandoned, other.Abandoned)
 	sameNotes := origin.StampOfNotes(r.Notes) == origin.StampOfNotes(other.Notes) && r.TableRestored == other.TableRestored
-	return sameBuckets && sameNotes && r.Added == other.Added && r.Booted == other.Booted && r.History.Equal(other.History) && slices.EqualFunc(r.Runs, other.Runs, sameRun)
+	return sameBuckets && sameNotes && r.Unquorate == other.Unquorate && r.Added == other.Added && r.Booted == other.Booted && r.History.Equal(other.History) && slices.EqualFunc(r.Runs, other.Runs, sameRun)
 }

@@ -57,6 +57,8 @@ type Progress struct {
 	NextXID            origin.XID
 	// Named, Changed and Fed are as in protocol.Run.
 	Named, Changed, Fed wal.LSN
+	// recalled is Unquorate in the account that the node started with.
+	recalled wal.LSN
 }
 
 type run struct {
@@ -82,6 +84,7 @@ type run struct {
 // Advance notes news of the current run.
 func (g *Lineage) Advance(progress Progress) {
 	progress.Named, progress.Changed, progress.Fed = g.progress.Named, g.progress.Changed, g.progress.Fed
+	progress.recalled = g.progress.recalled
 	g.progress = progress
 }
 
@@ -221,7 +224,7 @@ func (g *Lineage) edit() {
 	if g.progress.Idle.Through > current.Idle.Through {
 		current.Idle = g.progress.Idle
 	}
-	current.Heritage, current.Held, current.Safe = g.progress.Heritage, g.progress.Held, max(g.progress.Unquorate, g.progress.Durable)
+	current.Heritage, current.Held, current.Safe = g.progress.Heritage, g.progress.Held, max(g.progress.Unquorate, g.progress.Durable, g.progress.recalled)
 }
 
 // Fork notes another history.

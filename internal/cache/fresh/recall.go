@@ -47,6 +47,9 @@ func (g *Lineage) Recall(badge keyspace.Badge, current protocol.Incarnation, sin
 	}
 	then := lineageOf(account)
 	heritage := then.progress.Heritage
+	if account.Booted == current.Booted && account.History.Equal(g.history) {
+		g.progress.recalled = max(g.progress.recalled, min(account.Unquorate, then.progress.Held))
+	}
 	if !account.History.Equal(g.history) {
 		then.Fork(g.history)
 	} else if current.Undoes(protocol.Incarnation{Booted: account.Booted, Held: then.progress.Held}) {

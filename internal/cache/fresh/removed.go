@@ -31,7 +31,7 @@ func (l *Layout) remains(id keyspace.Shard) (protocol.Remains, bool) {
 	g := v.Lineage
 	g.edit()
 	r := protocol.Remains{Shard: id, Badge: v.Badge, History: v.History, Birthplace: v.Birthplace, Quorum: v.Quorum, Segment: g.segmentBytes, Notes: g.notes,
-		TableRestored: g.tableRestored}
+		TableRestored: g.tableRestored, Unquorate: max(g.progress.Unquorate, g.progress.recalled)}
 	for _, known := range g.runs {
 		r.Runs = append(r.Runs, known.Run)
 		if g.Current != 0 {

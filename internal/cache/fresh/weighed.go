@@ -24,7 +24,7 @@ var weighed = map[reflect.Type]weighing{
 		"Slots Shards Facts Routes references contacts seizures BypassTables confinement definitions",
 		"Generation Tables otherKeys overlapping Contested Owners Doubted badges aliens removed recorded RecordedSince awaited"},
 	reflect.TypeFor[Lineage]():      {"runs history Current progress Unanimous notes tableRestored", "start astray astrayFrom astrayOn recalled replaced segmentBytes Conferred"},
-	reflect.TypeFor[Progress]():     {"Held Seen", "Unquorate Durable Heritage Twin Idle NextXID Named Changed Fed"},
+	reflect.TypeFor[Progress]():     {"Held Seen", "Unquorate Durable Heritage Twin Idle NextXID Named Changed Fed recalled"},
 	reflect.TypeFor[run]():          {"Run name shared suspected since floor unnoted broken", "member hearsay"},
 	reflect.TypeFor[protocol.Run](): {"History Wrote Kept UpgradedTo Named Changed Fed", "Booted Start Held Safe Heritage Twin Idle Restored Recovery Interlude InterludeAfter NextXID"},
 	reflect.TypeFor[wal.History]():  {"System Timeline Forks", "Targeted"},
