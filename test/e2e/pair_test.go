@@ -49,3 +49,26 @@ func TestMissesGoOnAtOnceWhenTheOnlyReplicaIsLostWithNoCommitWaiting(t *testing.
 	c.follows("trips:2", tripRow(2, 0))
 	knownbug.Expect(t, "P203", knownbug.ByChance(broken))
 }
+
+func TestAReaderOfAnUntouchedRowLosesNothingWithLogThatNoReplicaHad(t *testing.T) {
+	t.Parallel()
+	c := loseOnlyReplica(t, 3, pgtest.Options{Replicas: 1})
+	s, session := c.shards[0], c.client.NewSession()
+	s.exec("SELECT pg_sleep(3)") // The proofs from before the loss must have run out.
+	var lost error
+	read := func() error {
+		row, err := session.Get(t.Context(), "trips:2")
+		if errors.Is(err, freshet.ErrWriteLost) {
+			lost = err
+		}
+		return complain(err == nil && string(row) == tripRow(2, 0), "got %s (%v)", row, err)
+	}
+	eventually(t, read)
+	s.Members[0].Kill()
+	check(t, s.Members[1].Start(t.Context()))
+	pgtest.Exec(t, s.Members[1], "SELECT pg_promote()")
+	s.set(s.Members[1], "synchronous_standby_names", "")
+	c.follows("trips:3", tripRow(3, 0))
+	eventually(t, read)
+	knownbug.Expect(t, "Z405", knownbug.ByChance(lost))
+}
