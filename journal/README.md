@@ -106,5 +106,6 @@ The open ones are the [known issues](../docs/known-issues.md).
 | [assumptions](assumptions.md) | Where did the code disagree with PostgreSQL, pgx or etcd? |
 | [review-serving](review-serving.md), [review-client](review-client.md) | What did fresh readings of the serving path, the client and the rosters find? |
 | [lost-limits](lost-limits.md) | Which wrong reports of `LOST` can no rule avoid? |
+| [cost-of-fixes](cost-of-fixes.md) | What did the fixes since def741c cost? |
 | [recorded-tokens](recorded-tokens.md) | What makes `LOST` exact for a writer? |
 | [caveats](caveats.md) | Which of the manual's warnings could be closed in code? |

@@ -36,7 +36,7 @@ For these the older rules stay, so none could be deleted. A later record of the 
 
 ## Cost
 
-A second commit for each token: a transaction id, a flush, and under `quorum` a wait for a replica. That was not timed.
+A second commit for each token: a transaction id, a flush, and under `quorum` a wait for a replica. [The bench](cost-of-fixes.md) shows it together with other fixes.
 An asynchronous failover that keeps a write and not its record gives `LOST`.
 
 ## Tests

@@ -66,3 +66,6 @@ We guessed that the keeper's repeated look at the parked misses took the time. W
 ## A scout's test that timed out
 `TestAScoutReadsPastABacklogOfMoreKeysThanItLists` once timed out under load. Twelve copies on one processor, under the race detector, all did so: reading 210,000 keys took longer than the 30 s that a test waits.
 Half of those rows only filled the last 8 MB of log, which a scout does not sum up. Padding does that now, and all twelve pass with the same wait and the same check.
+
+## Not traced
+`TestGoInstallFromAGitURLDoesTheMainJob` failed once with a load average of 219: its sandbox exited as it started. The log was not kept.

@@ -165,30 +165,34 @@ func TestACutOffNodeDoesNotServeAServerThatTheClusterHasLeft(t *testing.T) {
 }
 
 // cutOffWithItsServer leaves the second node only the shard's server, which the others have lost. The first node's file replaces it.
-func cutOffWithItsServer(t *testing.T, nodes int) (*tier, *node) {
+func cutOffWithItsServer(t *testing.T, nodes int) (c *tier, cutOff *node, mendPeers func()) {
 	c, next := prepare(t, solo), prepare(t, solo)
 	next.shards[0].exec("UPDATE trips SET rev = 7")
 	s, valves := c.shards[0], map[string]*relay.Valve{"n0": {}, "n2": {}}
 	s.listed[0].url = c.divert(s.listed[0].url, valves)
 	w := startSeverableOf(c, nodes)
-	for _, valve := range []*relay.Valve{&w.etcdValve, &w.peerValve, valves["n0"], valves["n2"]} {
+	mendPeers = w.peerValve.Shut()
+	for _, valve := range []*relay.Valve{&w.etcdValve, valves["n0"], valves["n2"]} {
 		valve.Shut()
 	}
 	s.listed = next.shards[0].listed
 	c.configure(c.nodes[0])
-	return c, c.nodes[1]
+	return c, c.nodes[1], mendPeers
 }
 
 func TestANodeWithoutEtcdRefusesWhileItIsInAMinority(t *testing.T) {
 	t.Parallel()
-	c, cutOff := cutOffWithItsServer(t, 3)
-	c.command("reload")
+	c, cutOff, mendPeers := cutOffWithItsServer(t, 3)
 	c.awaitUnwelcome(cutOff)
+	// The others may count on that. They share its valve, so only a pause keeps it silent while they meet again.
+	cutOff.Pause()
+	mendPeers()
+	c.command("reload")
 }
 
 func TestAServerIsNotReplacedWhileHalfOfTheNodesMayStillServeIt(t *testing.T) {
 	t.Parallel()
-	c, cutOff := cutOffWithItsServer(t, 2)
+	c, cutOff, _ := cutOffWithItsServer(t, 2)
 	if out, err := c.attempt(c.nodes[0], "reload"); err == nil || !strings.Contains(out, `["n1"]`) || !strings.Contains(out, "freshet stopped") {
 		t.Fatalf("the reload gave %v: %s", err, out)
 	}
@@ -203,7 +207,7 @@ func TestAServerIsNotReplacedWhileHalfOfTheNodesMayStillServeIt(t *testing.T) {
 
 func TestANodeDoesNotStartWithAnotherServerWhileHalfOfTheNodesMayStillServeTheOld(t *testing.T) {
 	variants(t, map[string]bool{"the other is said to have stopped": false, "the other restarts": true}, func(t *testing.T, restarts bool) {
-		c, cutOff := cutOffWithItsServer(t, 2)
+		c, cutOff, _ := cutOffWithItsServer(t, 2)
 		first := c.nodes[0]
 		first.Kill()
 		first.Process = c.spawn(first.name, exec.Command(binary(t), "node", "--config", first.file))

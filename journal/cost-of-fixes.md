@@ -1,0 +1,32 @@
+# What the fixes since def741c cost
+
+Each comparison is three alternating runs of `freshet bench FILE --shards 4 --nodes 4` for each commit, on an idle machine of 32 cores that also carries PostgreSQL and the load.
+Every answer was checked, and no run had a violation. No fix was timed by itself.
+
+## `tramline.yaml`, before tokens were recorded
+
+| | def741c | edb5fae4 |
+| --- | --- | --- |
+| Absorbed | 99.01% in each | 99.01% in each |
+| p50, ms | 1.05, 1.05, 1.03 | 1.09, 0.88, 1.11 |
+| p99, ms | 4.89, 4.61, 4.54 | 5.28, 3.57, 5.15 |
+| Writers' CPU in PostgreSQL, s | 129, 126, 125 | 135, 119, 134 |
+| Runs that met the file's limits on latency | 0 | 1 |
+
+## `tramline-faults.yaml`, with [recorded tokens](recorded-tokens.md)
+
+| | def741c | 419540c1 |
+| --- | --- | --- |
+| Absorbed, % | 98.54, 98.55, 98.56 | 98.56, 98.56, 98.55 |
+| Refused, % | 0.300, 0.294, 0.293 | 0.294, 0.296, 0.294 |
+| p50 with no fault, ms | 1.14, 0.94, 0.99 | 1.13, 1.25, 1.15 |
+| p99 with no fault, ms | 6.24, 3.98, 4.38 | 9.41, 10.11, 9.54 |
+| Writers' CPU in PostgreSQL, s | 276, 245, 252 | 351, 349, 349 |
+| Decoding's CPU, s | 70, 65, 67 | 86, 87, 88 |
+| Nodes' CPU, s | 199, 180, 186 | 188, 196, 191 |
+| `lost_s` of the failover | 0.030, 0.006, 0.005 | 0.192, 0.577, 0.279 |
+| `lost_s` of the lag | 2.59, 2.44, 2.51 | 2.70, 2.80, 2.76 |
+| `lost_s` of the lost node | 0.024, 0.002, 0.001 | 0.151, 0.089, 0.150 |
+| Runs that met the file's limits on latency | 2 | 0 |
+
+So writers cost about 39% more, and the p99 has about doubled. Each token's second commit is the likely cause, but it was not separated from [a quorum's wider proofs](bugs/P201.md).
