@@ -56,12 +56,12 @@ func (r *runner) describe(shard *admin.ShardStatus) {
 	shard.Spent, shard.Queued = status.Granted, status.Queued
 	r.mu.Lock()
 	shard.Queries = r.queries.byName()
+	members := r.told.Spec.Members
 	r.mu.Unlock()
 	shard.Admission = admin.Admission{Problem: status.Admission, Unlisted: status.Unlisted}
 	if catalog := r.catalog.Load(); catalog != nil {
 		shard.Admission.OldSetUp = catalog.OldSetUp
 	}
-	members := r.spec.Shards[r.shard].Members
 	if status.Source >= 0 {
 		shard.Source = members[status.Source].Name
 	}

@@ -428,3 +428,15 @@ func TestAPrimaryThatRestartsAtAReplicasFormerAddressIsServedWithNoCommand(t *te
 	}
 	knownbug.Expect(t, "J201", knownbug.ByChance(refusal))
 }
+
+func TestTheStatusFollowsMembersThatExchangeNames(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, async)
+	swapped := slices.Clone(c.sealed(1).listed)
+	swapped[0].name, swapped[1].name = swapped[1].name, swapped[0].name
+	c.relist(swapped...)
+	c.awaitStatus(func(status admin.Status) error {
+		first := status.Shards[0].Members[0]
+		return complain(first.Name == swapped[0].name && first.Role == admin.Primary, "the first member is %+v", first)
+	})
+}
