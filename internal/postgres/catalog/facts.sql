@@ -1,6 +1,7 @@
 -- Everything in the catalogs that decides what a cached row is, or whether its changes are
 -- streamed or held. Each row's xmin is included, so that a change which was undone still shows.
 -- OFFSET 0 keeps each lookup a nested loop over an index.
+-- One more column, even a null, would give a row another hash than the last release's keepers do. So what only a newer set-up makes is the hash's seed.
 WITH RECURSIVE
   tree(config, wanted, named, oid, link) AS (
     SELECT w.config, w.wanted, w.named, c.oid, NULL::text
@@ -11,7 +12,7 @@ WITH RECURSIVE
     FROM tree, LATERAL (SELECT inhrelid, xmin FROM pg_inherits WHERE inhparent = tree.oid AND NOT inhdetachpending OFFSET 0) i
     {{partitions}}),
   relations AS MATERIALIZED (
-    SELECT tree.*, c.*, k.*, i.*, l.*, k.key <@ i.identity_key AS key_is_identity {{indexes}}
+    SELECT tree.*, c.*, k.*, i.*, k.key <@ i.identity_key AS key_is_identity {{indexes}}
     FROM tree, LATERAL (
       SELECT relname AS name, relkind AS kind, relpersistence AS persistence, relfilenode AS file,
         relreplident AS identity, relrowsecurity AS row_security, relispartition AS partition,
@@ -28,12 +29,7 @@ WITH RECURSIVE
       FROM pg_constraint WHERE conrelid = tree.oid AND contype = 'p' OFFSET 0) k ON true
     LEFT JOIN LATERAL (
       SELECT (indkey::smallint[])[:indnkeyatts - 1] AS identity_key, xmin AS identity_changed
-      FROM pg_index WHERE c.identity = 'i' AND indrelid = tree.oid AND indisreplident AND indisvalid OFFSET 0) i ON true
-    LEFT JOIN LATERAL (
-      SELECT coalesce((SELECT xmin FROM pg_publication_rel WHERE prrelid = tree.oid AND prqual IS NULL AND prattrs IS NULL
-          AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'freshet_partitions')),
-        (SELECT xmin FROM pg_proc WHERE proname = concat('unlisted_', tree.oid)::name AND pronamespace = to_regnamespace('freshet') LIMIT 1)) AS listing
-      WHERE c.partition OFFSET 0) l ON true),
+      FROM pg_index WHERE c.identity = 'i' AND indrelid = tree.oid AND indisreplident AND indisvalid OFFSET 0) i ON true),
   columns AS MATERIALIZED (
     SELECT r.config, a.*
     FROM relations r, LATERAL (
@@ -56,7 +52,13 @@ WITH RECURSIVE
         AND objid = (SELECT CASE WHEN typrelid = 0 THEN oid ELSE typrelid END FROM pg_type WHERE oid = used.oid)
       OFFSET 0) d),
   facts(kind, hash, body, epoch) AS (
-    SELECT 'relations', hash_record_extended(f, 0), to_json(f), NULL::bigint FROM relations f
+    SELECT 'relations', hash_record_extended(r, coalesce(l.listing::text::bigint, 0)), to_json(f), NULL::bigint FROM relations r
+    LEFT JOIN LATERAL (
+      SELECT coalesce((SELECT xmin FROM pg_publication_rel WHERE prrelid = r.oid AND prqual IS NULL AND prattrs IS NULL
+          AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'freshet_partitions')),
+        (SELECT xmin FROM pg_proc WHERE proname = concat('unlisted_', r.oid)::name AND pronamespace = to_regnamespace('freshet') LIMIT 1)) AS listing
+      WHERE r.partition AND {{listing}} OFFSET 0) l ON true,
+    LATERAL (SELECT r.*, l.*) f
     UNION ALL
     SELECT 'columns', hash_record_extended(f, 0), to_json(f), NULL FROM columns f
     UNION ALL
@@ -72,16 +74,17 @@ WITH RECURSIVE
           AND attrelid = (SELECT typrelid FROM pg_type WHERE oid = used.oid) ORDER BY attnum) AS fields
       FROM used) f
     UNION ALL
-    SELECT 'published', hash_record_extended(f, 0), to_json(f), NULL FROM (
+    SELECT 'published', hash_record_extended(own, coalesce(partitions::text::bigint, 0)), to_json(f), NULL FROM (
       SELECT p.xmin AS changed, pubinsert AND pubupdate AND pubdelete AND pubtruncate AS complete,
         pubviaroot AS via_root, r.*,
-        CASE WHEN filterable THEN (SELECT xmin FROM pg_event_trigger WHERE evtname = 'freshet' AND evtenabled = 'A') END AS event_trigger,
-        CASE WHEN filterable THEN (SELECT xmin FROM pg_publication WHERE pubname = 'freshet_partitions' AND pubinsert AND pubupdate AND pubdelete AND NOT pubviaroot) END AS partitions
+        CASE WHEN filterable THEN (SELECT xmin FROM pg_event_trigger WHERE evtname = 'freshet' AND evtenabled = 'A') END AS event_trigger
       FROM pg_publication p, LATERAL (
         SELECT oid, prrelid AS relation, prqual IS NOT NULL OR prattrs IS NOT NULL AS filtered,
           NOT pubviaroot AND (SELECT relkind = 'p' FROM pg_class WHERE oid = prrelid) AS filterable
         FROM pg_publication_rel WHERE prpubid = p.oid OFFSET 0) r
-      WHERE pubname = 'freshet') f
+      WHERE pubname = 'freshet') own, LATERAL (
+      SELECT own.*, CASE WHEN filterable AND {{listing}}
+        THEN (SELECT xmin FROM pg_publication WHERE pubname = 'freshet_partitions' AND pubinsert AND pubupdate AND pubdelete AND NOT pubviaroot) END AS partitions OFFSET 0) f
     UNION ALL
     SELECT 'currency', hash_record_extended(f, 0), to_json(f), NULL FROM ({{currencies}}) f
     {{shard}})
