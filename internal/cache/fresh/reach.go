@@ -1,6 +1,8 @@
 package fresh
 
 import (
+	"slices"
+
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -22,10 +24,18 @@ func (v *View) hasRecordOf(part *token.Part) bool {
 	for _, note := range g.notes {
 		ours := !note.Replaced && (note.Upgraded || part.Database == 0 || part.Database == token.DatabaseOf(v.History.System))
 		if ours && token.IncarnationOf(note.Booted) == part.Incarnation && part.Asks() <= note.Reach {
-			return !g.resetSince(note) && part.Asks() <= g.Resumed() // A record from past the present run's start has come by a dump.
+			return !g.resetSince(note) && !g.anotherWrote(part)
 		}
 	}
 	return false
+}
+
+// anotherWrote reports whether the log at a part's position is another run's. The part's record has then come by a dump.
+func (g *Lineage) anotherWrote(part *token.Part) bool {
+	at := part.Asks()
+	return at > g.Resumed() || slices.ContainsFunc(g.runs, func(r run) bool {
+		return r.name != part.Incarnation && r.Start.Resumed < at && at <= min(r.Held, r.shared) && !r.Kept.Lacks(r.Held)
+	})
 }
 
 // recordedEnd returns a position past which the database has no record of a run. One that is older than the notes ended before the first began.
