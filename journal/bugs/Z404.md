@@ -17,3 +17,5 @@ One more field in the account, which def741c ignores, and a write to etcd when i
 
 ## Test
 `TestANodeThatStartsRemembersWhatTheRunAcknowledgedWithNoQuorum` failed before. A first fix only read the account, and the tester's script showed that it was never written.
+
+`TestANodeWithoutEtcdThatRestartsReportsTheLossOfAWriteThatOnlyACloneHad` is an expected failure for the node without etcd. It gave the older row in 4 runs of 4, and `LOST` in one run with the restart left out.

@@ -1,0 +1,16 @@
+# U405: A change to a role with its own password refuses reads
+
+## Found by
+An independent tester (a model), who followed the manual's steps after the fix of [R401](R401.md).
+
+## How it showed
+Three nodes with passwords in their URLs were reloaded 6 s apart. One reader had 5 to 11 reads refused between the first reload and the last, in 3 runs of 3. def741c has it too.
+
+## Cause
+The first reload gives every node the new URLs through etcd, but not the password. Each other node lacks that until its own reload. Only the first node's login is checked.
+
+## Fix
+None was tried. With one `database.password` for both roles, no read was refused.
+
+## Test
+`TestNoReadIsRefusedBetweenTheReloadsThatBringARoleWithItsOwnPassword` is an expected failure. It showed the bug in 3 runs of 4, and in none of 3 with one password.

@@ -1,0 +1,39 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/knownbug"
+)
+
+func TestNoReadIsRefusedBetweenTheReloadsThatBringARoleWithItsOwnPassword(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	s := c.shards[0]
+	logInAs := func(login string) { s.listed[0].url = strings.Replace(s.Primary().TierURL, "freshet@", login+"@", 1) }
+	s.exec("ALTER ROLE freshet PASSWORD 'old'; CREATE ROLE heir LOGIN REPLICATION PASSWORD 'new'")
+	check(t, os.WriteFile(filepath.Join(s.Primary().DataDir, "pg_hba.conf"), []byte("host all,replication all all scram-sha-256\n"), 0o600))
+	s.set(s.Primary(), "work_mem", "5MB") // which shows when it has reloaded
+	logInAs("freshet:old")
+	c.start(3)
+	c.awaitFresh()
+	logInAs("heir:new")
+	c.setUp(s)
+
+	var refusal error
+	for i, n := range c.nodes {
+		c.configure(n)
+		eventually(t, func() error {
+			out, err := c.attempt(n, "reload")
+			return complain(err == nil, "%s: %v", out, err)
+		})
+		for id := 10 * i; id < 10*i+3 && refusal == nil && i < len(c.nodes)-1; id++ {
+			refusal = c.firstRefusal(tripKey(id), tripRow(id, 0))
+		}
+	}
+	c.follows("trips:100", tripRow(100, 0))
+	knownbug.Expect(t, "U405", knownbug.ByChance(refusal))
+}
