@@ -1,16 +1,19 @@
 # U408: Beside def741c's nodes, one miss cost up to four origin reads
 
 ## Found by
-An independent tester (a model), on six nodes of both releases under the old set-up.
+An independent tester (a model), on real processes.
 
 ## How it showed
-100 cold lists, each read by 12 clients at once, cost 112 to 439 origin reads, and over 200 in 4 runs of 7. With only new nodes they cost 100. No answer was wrong.
+On six mixed nodes, 100 shared misses cost 203 to 439 origin reads in 4 of 7 runs. No answer was wrong, and the limit held.
 
 ## Cause
-Probably [mixed-fingerprints](mixed-fingerprints.md), since a node rejects a fill that has the other keeper's fingerprint. That is by reading only.
+By reading: the releases gave one catalog different fingerprints, so a node rejected the other keeper's fills.
 
 ## Fix
-None of its own. After that bug's fix, five runs cost 103, 104, 100, 100 and 100 reads. They were held to four cores, and the earlier code was not run that way.
+[That of the fingerprints](mixed-fingerprints.md). Five runs then cost 100 to 104 reads.
+
+## Cost
+As there.
 
 ## Test
-No test yet runs both releases under such a load.
+As there. No test counts the origin reads of a mixed cluster.
