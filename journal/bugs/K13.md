@@ -69,3 +69,9 @@ Half of those rows only filled the last 8 MB of log, which a scout does not sum 
 
 ## Not traced
 `TestGoInstallFromAGitURLDoesTheMainJob` failed once with a load average of 219: its sandbox exited as it started. The log was not kept.
+
+`TestANodeJoinsWithNoOriginRead` failed once beside a second run of all the tests. The new node turned ready with half of its entries, while a scout stood in for a late stream.
+
+## A wait that a scout never ends
+`TestTierNeverAcknowledgesACommit` once timed out before its check, in the same run. It waited for the tier's senders to close, and a stall had opened a scout, which stays.
+The wait now leaves scouts out, so that the check covers them too.

@@ -69,7 +69,7 @@ func TestTierNeverAcknowledgesACommit(t *testing.T) {
 		s := c.shards[0]
 		c.warm("trips:1")
 		s.set(s.Primary(), "synchronous_standby_names", "*")
-		s.await(s.Primary(), "SELECT NOT EXISTS (SELECT FROM pg_stat_replication WHERE sync_priority = 0 AND state = 'streaming')")
+		s.await(s.Primary(), "SELECT NOT EXISTS (SELECT FROM pg_stat_replication WHERE sync_priority = 0 AND state = 'streaming' AND application_name NOT LIKE '%:scout')")
 		acknowledged := s.holdsCommit(write)
 		s.set(s.Primary(), "synchronous_standby_names", "")
 		check(t, <-acknowledged)
