@@ -73,5 +73,5 @@ Half of those rows only filled the last 8 MB of log, which a scout does not sum 
 `TestANodeJoinsWithNoOriginRead` failed once beside a second run of all the tests. The new node turned ready with half of its entries, while a scout stood in for a late stream.
 
 ## A wait that a scout never ends
-`TestTierNeverAcknowledgesACommit` once timed out before its check, in the same run. It waited for the tier's senders to close, and a stall had opened a scout, which stays.
-The wait now leaves scouts out, so that the check covers them too.
+`TestTierNeverAcknowledgesACommit` timed out before its check in the same run, and twice more by itself. It waited for the tier's senders to close, and a scout had opened, which stays.
+The wait now leaves scouts out, so that the check covers them too. We first blamed a stall. Why the scout opens, which earlier runs did not show, was not traced.
