@@ -12,12 +12,16 @@ Such servers share their system identifier, and two restores take the same oids.
 ## Fix
 Positions must fit the log. An earlier run's token cannot lie past the present run's start, nor a table's restore past the log's end.
 
-Such a restore still goes unreported if the new log passes the token before a node learns where its run began, as with def741c. By our reading, and untested: once the log passes a table's dumped position, older tokens get `LOST` once.
+That left a restore whose log passed the token unseen, and bred [U407](U407.md) and [X401](X401.md). So the digest now has a random number, in the materialized view `freshet.restored`.
+A dump has no view's rows, and its restore refreshes each. A physical copy and `pg_upgrade` keep the rows. A later refresh keeps the number, since some jobs refresh every view.
+A note that came by a dump now also ends a run that the nodes know.
+
+A stored generated column would be drawn anew too, but needs a new table, which stops subscribers.
 
 ## Cost
-None.
+One more relation. A restore that leaves out the refresh has only the rules of positions.
 
 ## Test
 `TestARecordFromPastThePresentRunsStartVouchesForNothing` and `TestATablesRestoreCountsOnlyAtAPositionThatTheLogHas` fail without the fix.
 
-`TestADumpsRestoreOnAServerFromTheSameImageIsReportedThoughNoNodeSawIt` is an expected failure for the restore that no node saw. It gave the older row in 4 runs of 4. No fix of that was tried.
+`TestADumpsRestoreOnAServerFromTheSameImageIsReportedThoughNoNodeSawIt` gave the older row in 4 runs of 4 before the view, and passes. `TestOnlyARestoreDrawsANewNumber` has the refreshes.

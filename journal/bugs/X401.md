@@ -10,7 +10,7 @@ A node with etcd watched [U407](U407.md)'s restore, gave `LOST`, and was stopped
 By reading: `anotherWrote` needs the middle run to have been seen past the token's position. That run began below it and its successor resumed above it, which says as much.
 
 ## Fix
-None was tried. The loss is reported if a node sees the log pass the token. In one run, a node that ran throughout also gave no `LOST`, when the server restarted at once after that write.
+That of [U401](U401.md): the database itself now shows that the record came by a dump, so no node has to remember it.
 
 ## Test
-`TestALossThatANodeReportedOutlastsTheRestartsOfNodeAndServer` is an expected failure. It showed the bug in 4 runs of 4.
+`TestALossThatANodeReportedOutlastsTheRestartsOfNodeAndServer` showed the bug in 4 runs of 4, and passes.

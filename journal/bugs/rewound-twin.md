@@ -1,4 +1,4 @@
-# A twin's lost write gets no `LOST` if that server leads again (open)
+# A twin's lost write gets no `LOST` if that server leads again
 
 ## Found by
 The simulator: `TestRandomFaultsWithLookups/promotions`, seed 19101063, at 983ee296. It fails the same way at 537de567.
@@ -24,7 +24,10 @@ The database's notes lack the token's run. But it began before their `GuardedFro
 This is neither [K4](K4.md) nor [H410](H410.md): nothing was restored, the token is a writer's, and the nodes saw both its position and the twin.
 
 ## Fix
-None yet. The trial was not kept, and the false alarms that it may give were not counted. A narrower rule might trust the member's name only if no timeline lies between the two runs.
+The member's name counts only for a restart on the same timeline. A server that has been a replica since may have followed anyone.
+
+## Cost
+After twins, a token with no record gets `LOST` if its own server is promoted again, as it did if another was.
 
 ## Test
-`TestSeedsOfOpenBugs` has the seed.
+`TestATwinThatIsPromotedAgainMayHaveTheOthersLog` fails without the fix.

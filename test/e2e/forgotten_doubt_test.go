@@ -55,7 +55,7 @@ func TestALossThatANodeReportedOutlastsTheRestartsOfNodeAndServer(t *testing.T) 
 	check(t, server.Start(t.Context()))
 	c.launch()
 	c.follows("trips:1", tripRow(1, 0))
-	knownbug.Expect(t, "X401", knownbug.ByChance(c.untold(c.resume(loser), "trips:1")))
+	check(t, c.untold(c.resume(loser), "trips:1"))
 }
 
 func TestAnUncheckedPartitionIsStillDoubtedAfterPgUpgrade(t *testing.T) {

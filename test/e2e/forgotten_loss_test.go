@@ -47,7 +47,7 @@ func TestADumpsRestoreOnAServerFromTheSameImageIsReportedThoughNoNodeSawIt(t *te
 	s.exec("CHECKPOINT")
 	c.launch()
 	c.follows("trips:1", tripRow(1, 0))
-	knownbug.Expect(t, "U401", knownbug.ByChance(c.untold(c.resume(loser), "trips:1")))
+	check(t, c.untold(c.resume(loser), "trips:1"))
 }
 
 func TestANodeWithoutEtcdThatRestartsReportsTheLossOfAWriteThatOnlyACloneHad(t *testing.T) {

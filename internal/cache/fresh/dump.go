@@ -46,7 +46,7 @@ func (g *Lineage) floor() wal.LSN { return max(g.Restored().At, g.tableRestored)
 func (g *Lineage) measureFloors() {
 	floor := g.tableRestored
 	for i, r := range slices.Backward(g.runs) {
-		if g.runs[i].floor = max(floor, r.Restored.At); r.Restored.At != 0 && r.Restored.At <= r.shared {
+		if g.runs[i].floor = max(floor, r.Restored.At, g.notedFloor(r.name)); r.Restored.At != 0 && r.Restored.At <= r.shared {
 			floor = wal.Never
 		}
 	}

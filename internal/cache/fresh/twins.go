@@ -32,7 +32,9 @@ func (g *Lineage) twinBranch(next *run) wal.Seam {
 		last := predecessor(g.runs, next.History)
 		// Once a run has left the twins' timeline, those that follow it have its log.
 		settled := last.History.Shared(r.History) == at
-		if twinReaches && !settled && next.member != last.member {
+		// A server that has been a replica since may have gone over to its twin's log.
+		restarted := next.member == last.member && next.History.Equal(last.History)
+		if twinReaches && !settled && !restarted {
 			return wal.SeamAt(fork)
 		}
 	}

@@ -64,3 +64,11 @@ func TestAReturnToATwinRevivesNoEarlierDoubt(t *testing.T) {
 		t.Errorf("a write between the two pairs has fate %d", got)
 	}
 }
+
+func TestATwinThatIsPromotedAgainMayHaveTheOthersLog(t *testing.T) {
+	again := wal.History{System: 1, Timeline: 3, Forks: []wal.Position{{Timeline: 1, LSN: 500}, {Timeline: 2, LSN: 1000}}}
+	v := viewAfter(promotedOnB, advances(Progress{Held: 900, Twin: 1000}), begins(again, protocol.Incarnation{Booted: 3, Member: "b"}, 1100))
+	if got := v.fateOfWrite(2, 2, 700); got != lost {
+		t.Errorf("its write has fate %d", got)
+	}
+}

@@ -20,7 +20,6 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 		{"false-lost", Promotions, 19100247, falseLoss},
 		{"D208", restarts, 31001175, falseLoss},
 		{"D208", Scenario{"full copies", fullCopies, Random.Play}, 19000298, falseLoss},
-		{"rewound-twin", Promotions.WithLookups(), 19101063, silentLoss},
 	} {
 		t.Run(fmt.Sprint(bug.id, " ", bug.seed), func(t *testing.T) {
 			var broken error

@@ -41,7 +41,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
     SELECT 'SCHEMA freshet', '', nspowner, nspacl, 'USAGE', '{everyone}'::text[], NULL::text[] FROM pg_namespace WHERE nspname = 'freshet'
     UNION ALL
     SELECT CASE relkind WHEN 'S' THEN 'SEQUENCE ' ELSE 'TABLE ' END || oid::regclass::text, '', relowner, relacl, 'SELECT', '{everyone}', freshet.movers_writes(relname, NULL)
-    FROM pg_class WHERE relnamespace = 'freshet'::regnamespace AND relkind IN ('r', 'v', 'S')
+    FROM pg_class WHERE relnamespace = 'freshet'::regnamespace AND relkind IN ('r', 'v', 'm', 'S')
     UNION ALL
     SELECT 'TABLE ' || oid::regclass::text, format(' (%I)', attname), relowner, attacl,
       'SELECT', CASE WHEN (relname, attname) = ('tables', 'reader') THEN '{nodes}'::text[] END, freshet.movers_writes(relname, attname)
@@ -93,7 +93,7 @@ BEGIN
     SELECT format('ALTER ROUTINE %s OWNER TO %s', oid::regprocedure, owner) FROM pg_proc WHERE pronamespace = 'freshet'::regnamespace AND NOT pg_has_role(owner, proowner, 'USAGE')
     UNION ALL
     SELECT format('ALTER TABLE %s OWNER TO %s', oid::regclass, owner) FROM pg_class
-    WHERE relnamespace = 'freshet'::regnamespace AND relkind IN ('r', 'v', 'S') AND NOT pg_has_role(owner, relowner, 'USAGE')
+    WHERE relnamespace = 'freshet'::regnamespace AND relkind IN ('r', 'v', 'm', 'S') AND NOT pg_has_role(owner, relowner, 'USAGE')
     UNION ALL
     -- These are left from an earlier format.
     SELECT format('ALTER FUNCTION %s SET search_path = pg_catalog, pg_temp', oid::regprocedure) FROM pg_proc

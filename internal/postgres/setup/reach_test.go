@@ -82,7 +82,7 @@ func TestADumpIsNoUpgradeThoughItGetsTheSameOids(t *testing.T) {
 		restore := installation.Command("psql", "--set=ON_ERROR_STOP=1", server.DSN)
 		restore.Stdin = bytes.NewReader(script)
 		shardtest.Must(t, restore.Run())
-		digests = append(digests, pgtest.Value[int64](t, server, "SELECT freshet.contents_id()"))
+		digests = append(digests, pgtest.Value[int64](t, server, "SELECT 'freshet.badge'::regclass::oid::bigint"))
 	}
 	if digests[0] != digests[1] {
 		t.Fatal("the restores took different oids")

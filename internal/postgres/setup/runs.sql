@@ -25,9 +25,34 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.booted() RETURNS bigint LANGUAGE sql IMMUTABLE
   RETURN extract(epoch FROM pg_postmaster_start_time()) * 1000000;
 
+-- Two restores of a dump can take the same oids in clusters of one identity, as on servers from one image. But a restore
+-- refreshes each materialized view, so this one then draws a random number. It is 0 in a database that came by no dump, and a later refresh keeps it.
+CREATE OR REPLACE FUNCTION freshet.restore_number() RETURNS bigint
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF (SELECT relispopulated FROM pg_class WHERE oid = to_regclass('freshet.restored')) THEN
+    RETURN (SELECT number FROM freshet.restored);
+  END IF;
+  RETURN NULL;
+END
+$$;
+
+DO $$
+BEGIN
+  IF to_regclass('freshet.restored') IS NULL THEN
+    CREATE MATERIALIZED VIEW freshet.restored AS SELECT coalesce(freshet.restore_number(),
+      CASE WHEN current_setting('freshet.setup', true) <> '' THEN 0 ELSE ('x' || left(gen_random_uuid()::text, 7))::bit(28)::bigint END) AS number WITH NO DATA;
+    CREATE UNIQUE INDEX ON freshet.restored (number); -- for a job that refreshes every view CONCURRENTLY
+  END IF;
+  IF freshet.restore_number() IS NULL THEN
+    REFRESH MATERIALIZED VIEW freshet.restored;
+  END IF;
+END
+$$;
+
 -- A dump that is restored over the database makes its files anew, as does a copy from a template. Either takes a new note, and so does the recovery from a backend's crash.
 CREATE OR REPLACE FUNCTION freshet.run_key() RETURNS bigint LANGUAGE sql IMMUTABLE
-  RETURN freshet.booted() + hashtext(pg_relation_filepath('freshet.noted')) + coalesce(pg_last_wal_replay_lsn() - '0/0', 0);
+  RETURN freshet.booted() + hashtext(pg_relation_filepath('freshet.restored')) + coalesce(pg_last_wal_replay_lsn() - '0/0', 0);
 
 -- A trigger's test, with the writer's rights.
 CREATE OR REPLACE FUNCTION freshet.is_noted() RETURNS boolean LANGUAGE sql
@@ -37,7 +62,7 @@ CREATE OR REPLACE FUNCTION freshet.is_noted() RETURNS boolean LANGUAGE sql
 -- A digest that pg_upgrade keeps, and a dump or a template does not.
 CREATE OR REPLACE FUNCTION freshet.contents_id() RETURNS bigint
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-  SELECT ('freshet.badge'::regclass::oid::bigint + 40503 * oid::bigint) % 1048573 FROM pg_database WHERE datname = current_database()
+  SELECT ('freshet.badge'::regclass::oid::bigint + 40503 * oid::bigint + coalesce(freshet.restore_number(), 0)) % 1048573 FROM pg_database WHERE datname = current_database()
 $$;
 
 -- Three digests of 20 bits, and a flag:
