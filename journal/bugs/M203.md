@@ -17,11 +17,22 @@ On a difference it takes the place out of the admission. To hold only that write
 
 A failover that moves the disk looks the same, and now waits for a node, as a promotion does.
 
-**Left (open):** a first writer on a Unix socket shows no address. And a snapshot of a server that had stopped cleanly is the same as that server restarted at a new address. Holding both was tried, and [held a plain restart](W404.md).
-`TestAfterACleanStopAServerTakesWritesAtANewAddressAndItsSnapshotDoesNot` is expected to fail.
+That left a stopped server's snapshot, and a first writer on a Unix socket. Holding both had [held a plain restart](W404.md). Now:
+
+- The addresses are compared however the last run ended, and a socket is an address like another.
+- A new address only suspends the admission. A writer that comes by a known one restores it, so an administrator who gets in first after a restart holds up no application.
+  A socket or loopback does that only if nothing better is known, or a copy's own cron job would admit it.
+- The set-up's address is kept apart. Before any write, it holds only a writer whose address says no more of the host.
+
+Writers shared one deadline for each admission, so a second restart at a new address would have failed them at once. There is now one for each run.
+
+**Left (open):** a server whose writers come by a socket or loopback. Its restart and its snapshot's start on another host show a role without file rights the same files, settings and addresses.
+`listen_addresses` is mostly `*`, and the network card's address takes an extension. To hold both would make each restart behind a local pooler wait for a node, which was not chosen.
+`TestASnapshotTakesNoWriteByTheSocketThatItsSourcesWritersUsed` is expected to fail.
 
 ## Cost
 One more slot on such a server. It waits for a node after a change of its port or address, or after a crash if the slot has been dropped.
 
 ## Test
 `TestACopyOfALoneServerTakesNoWriteUnderARoleThatMayReadNoFile` and `TestASnapshotWithThePortAndTheSlotTakesNoWriteAtAnotherAddress` failed before.
+So did `TestASnapshotOfAStoppedServerTakesNoWriteAtAnotherAddress` and `TestAUnixSocketVouchesOnlyForAServerWhoseWritersCameByOne`.

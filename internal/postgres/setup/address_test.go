@@ -1,11 +1,14 @@
 package setup_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -24,7 +27,7 @@ import (
 func serve(t *testing.T, m *pgshard.Member, directory, addr string) *pgx.Conn {
 	t.Helper()
 	host, port, _ := net.SplitHostPort(addr)
-	p, err := proc.Start(installation(t).Command("postgres", "-D", directory, "-h", host, "-p", port, "-k", ""), directory+".log")
+	p, err := proc.Start(installation(t).Command("postgres", "-D", directory, "-h", host, "-p", port, "-k", socketsAt(addr)), directory+".log")
 	shardtest.Must(t, err)
 	t.Cleanup(func() { p.Stop(syscall.SIGQUIT, time.Minute) })
 	shardtest.Await(t, "the server starts", func() bool {
@@ -115,7 +118,7 @@ func TestADumpOfFreshetsRowsAdmitsNoCopy(t *testing.T) {
 func TestAnyWritersAddressIsRemembered(t *testing.T) {
 	t.Parallel()
 	a := setUpByOwner(t, 0, "REPLICATION").Primary()
-	pgtest.Exec(t, a, "SELECT setval('freshet.addresses', 0)") // as after a set-up by a Unix socket
+	pgtest.Exec(t, a, "SELECT setval('freshet.set_up_at', 0)") // as after a set-up by a Unix socket
 	pgtest.Exec(t, a, write)
 	expectState(t, serve(t, a, snapshot(t, a), samePortAs(a)), write, "25006")
 }
@@ -131,18 +134,79 @@ func TestAServerWithTwoAddressesNeedsNoNodeAfterARestart(t *testing.T) {
 	}
 }
 
-// The server cannot tell these two apart.
-func TestAfterACleanStopAServerTakesWritesAtANewAddressAndItsSnapshotDoesNot(t *testing.T) {
+func TestASnapshotOfAStoppedServerTakesNoWriteAtAnotherAddress(t *testing.T) {
 	t.Parallel()
 	a := setUpByOwner(t, 0, "REPLICATION").Primary()
 	shardtest.Must(t, a.Stop(t.Context()))
-	directory := snapshot(t, a)
-	shardtest.Must(t, a.Stop(t.Context()))
-	run(t, serve(t, a, a.DataDir, strings.Replace(a.Addr, ".1:", ".3:", 1)), write)
-	_, err := serve(t, a, directory, samePortAs(a)).Exec(t.Context(), write)
+	expectState(t, serve(t, a, snapshot(t, a), samePortAs(a)), write, "25006")
+	pgtest.Exec(t, a, write)
+}
+
+// bySocket connects to the server that serve has started at an address.
+func bySocket(t *testing.T, m *pgshard.Member, addr string) *pgx.Conn {
+	t.Helper()
+	settings, err := pgx.ParseConfig(m.DSNAt(addr))
+	shardtest.Must(t, err)
+	settings.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", fmt.Sprintf("%s/.s.PGSQL.%d", socketsAt(addr), settings.Port))
+	}
+	conn, err := pgx.ConnectConfig(t.Context(), settings)
+	shardtest.Must(t, err)
+	t.Cleanup(func() { _ = conn.Close(context.Background()) })
+	return conn
+}
+
+// socketsAt names a place in Linux's abstract namespace. Elsewhere it is empty.
+func socketsAt(addr string) string {
+	if runtime.GOOS != "linux" {
+		return ""
+	}
+	return "@freshet-" + addr
+}
+
+func setUpForSockets(t *testing.T) *pgshard.Member {
+	t.Helper()
+	if socketsAt("") == "" {
+		t.Skip("this needs Linux")
+	}
+	a := setUpByOwner(t, 0, "REPLICATION").Primary()
+	rules := filepath.Join(a.DataDir, "pg_hba.conf")
+	byTCP, err := os.ReadFile(rules)
+	shardtest.Must(t, err)
+	shardtest.Must(t, os.WriteFile(rules, append(byTCP, "\nlocal all all trust\n"...), 0o600))
+	return a
+}
+
+func TestASnapshotTakesNoWriteByTheSocketThatItsSourcesWritersUsed(t *testing.T) {
+	t.Parallel()
+	a := setUpForSockets(t)
+	a.Kill()
+	serve(t, a, a.DataDir, a.Addr)
+	run(t, bySocket(t, a, a.Addr), "SELECT freshet.admit();"+write)
+	directory := filepath.Clean(a.DataDir) + "-snapshot"
+	shardtest.Must(t, installation(t).Command("pg_ctl", "stop", "-D", a.DataDir).Run())
+	shardtest.Must(t, exec.CommandContext(t.Context(), "cp", "-a", a.DataDir, directory).Run())
+	serve(t, a, directory, samePortAs(a))
 	var broken error
-	if err == nil {
+	if _, err := bySocket(t, a, samePortAs(a)).Exec(t.Context(), write); err == nil {
 		broken = errors.New("the snapshot took a write")
 	}
 	knownbug.Expect(t, "M203", broken)
+}
+
+func TestAUnixSocketVouchesOnlyForAServerWhoseWritersCameByOne(t *testing.T) {
+	t.Parallel()
+	a := setUpForSockets(t)
+	pgtest.Exec(t, a, write)
+	copied := serve(t, a, snapshot(t, a), samePortAs(a))
+	expectState(t, bySocket(t, a, samePortAs(a)), write, "25006")
+	expectState(t, copied, write, "25006")
+
+	// The original's usual writer needs no node, though a stranger came first.
+	a.Kill()
+	usual, local := serve(t, a, a.DataDir, a.Addr), bySocket(t, a, a.Addr)
+	expectState(t, local, write, "25006")
+	run(t, usual, write)
+	run(t, local, write)
+	run(t, local, "SELECT setval('freshet.noted', 1);"+write) // as after another restart
 }

@@ -5,7 +5,7 @@
 CREATE SEQUENCE IF NOT EXISTS freshet.admitted;
 -- The cluster of that admission.
 CREATE SEQUENCE IF NOT EXISTS freshet.admitted_in MINVALUE 0;
--- When this timeline's first writer was held, in milliseconds, above 20 bits that stand for the timeline.
+-- When this run's first writer was held, in milliseconds, above 20 bits that stand for the run and its timeline.
 CREATE SEQUENCE IF NOT EXISTS freshet.held_since;
 
 -- The operator's word that no Freshet node serves this shard from another primary.
@@ -112,6 +112,7 @@ CREATE OR REPLACE FUNCTION freshet.await_admission() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   patience CONSTANT interval := '2 s';
+  occasion bigint;
   stamp    bigint;
   deadline timestamptz;
 BEGIN
@@ -122,14 +123,16 @@ BEGIN
   PERFORM freshet.check_address();
   PERFORM freshet.note_run() WHERE pg_sequence_last_value('freshet.noted') IS DISTINCT FROM freshet.run_key();
   WHILE pg_sequence_last_value('freshet.admitted') <> freshet.admission() LOOP
+    PERFORM freshet.check_address();
     EXIT WHEN pg_sequence_last_value('freshet.admitted') = freshet.admission_now() OR freshet.dormant();
     IF freshet.admits_itself() OR freshet.keeper_admits() THEN
-      PERFORM freshet.admit();
+      PERFORM freshet.admit(), freshet.check_address();
       RETURN;
     ELSIF deadline IS NULL THEN
+      occasion := (freshet.admission() # freshet.booted()) % 1048573;
       stamp := pg_sequence_last_value('freshet.held_since');
-      IF (stamp & 0xFFFFF) IS DISTINCT FROM (freshet.admission() % 1048573) THEN
-        stamp := setval('freshet.held_since', ((extract(epoch FROM clock_timestamp()) * 1000)::bigint << 20) | (freshet.admission() % 1048573));
+      IF (stamp & 0xFFFFF) IS DISTINCT FROM occasion THEN
+        stamp := setval('freshet.held_since', ((extract(epoch FROM clock_timestamp()) * 1000)::bigint << 20) | occasion);
       END IF;
       deadline := least(to_timestamp((stamp >> 20) / 1000.0), clock_timestamp()) + patience;
     ELSIF clock_timestamp() < deadline THEN

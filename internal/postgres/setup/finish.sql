@@ -6,7 +6,8 @@ BEGIN
   PERFORM freshet.check_address();
   IF first OR freshet.holds_writes() AND NOT freshet.unadmitted() THEN
     PERFORM setval('freshet.guarded_from', (freshet.log_end() - '0/0')::bigint) WHERE first;
-    PERFORM freshet.admit(), freshet.note_run();
+    PERFORM freshet.note_run() WHERE NOT first; -- so that the writers' addresses are kept
+    PERFORM freshet.admit(), freshet.note_run(), setval('freshet.set_up_at', freshet.own_address());
   ELSIF NOT freshet.holds_writes() THEN
     PERFORM freshet.set_name_slot(NULL), freshet.note_run();
   END IF;
