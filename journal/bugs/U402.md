@@ -12,8 +12,6 @@ The fix of [W408](W408.md) doubted a partition with no stamp, and a dump leaves 
 ## Fix
 Such a partition is doubted only if it was attached after it had got its trigger for `TRUNCATE`. A restore attaches first.
 
-## Cost
-None.
-
-## Test
-`TestADumpLeavesAPartitionedTableChecked` fails without the fix.
+## Taken back
+That rule gave a wrong absence, [X405](X405.md): a dump of a checked partition is the same as that of an unchecked one. The refusal is now [the rule](U404.md), and names its remedy.
+`TestADumpsRowsAreDoubtedUntilTheyAreRead` has replaced `TestADumpLeavesAPartitionedTableChecked`.

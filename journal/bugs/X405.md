@@ -10,7 +10,7 @@ With no event triggers, a partition was detached, given another shard's row and 
 By reading: the fix of [U402](U402.md) trusts a partition that got its trigger after it was attached, which a dump makes true of all.
 
 ## Fix
-None was tried.
+That of [U404](U404.md): `pg_upgrade` voids every stamp.
 
 ## Test
-`TestAnUncheckedPartitionIsStillDoubtedAfterPgUpgrade` is an expected failure. It showed the bug in 4 runs of 4.
+`TestAnUncheckedPartitionIsStillDoubtedAfterPgUpgrade` showed the bug in 4 runs of 4, and passes.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"os/exec"
 )
@@ -84,9 +83,11 @@ func TestAnUncheckedPartitionIsStillDoubtedAfterPgUpgrade(t *testing.T) {
 
 	check(t, even.Primary().Upgrade(t.Context()))
 	c.reads(c.client.GetStrict, "trips:2", tripRow(2, 0))
-	var wrong error
-	for end := time.Now().Add(bound); wrong == nil && time.Now().Before(end); {
-		wrong = notAbsent()
+	for end := time.Now().Add(bound); time.Now().Before(end); {
+		check(t, notAbsent())
 	}
-	knownbug.Expect(t, "X405", knownbug.ByChance(wrong))
+	c.withholds("trips:101", "SELECT freshet.publish()")
+	even.asMover("DELETE FROM trips WHERE id = 101")
+	even.exec("SELECT freshet.publish()")
+	c.reads(c.client.GetStrict, "trips:101", absent)
 }

@@ -151,7 +151,7 @@ func breachesOf(table config.Table, unconfined [][]string, unasked []bool) (foun
 	for id, names := range unconfined {
 		if slices.Contains(names, table.Name) {
 			found = append(found, breach{keyspace.Shard(id), table.Name, fmt.Sprintf("shard %d may take rows of %s that belong on other shards, so none is known to be absent; "+
-				"run the output of freshet setup --shard %[1]d on its primary", id, table.Name)})
+				"run the output of freshet setup --shard %[1]d on its primary, or after a migration, a dump or pg_upgrade just SELECT freshet.publish()", id, table.Name)})
 		} else if unasked[id] {
 			found = append(found, breach{keyspace.Shard(id), table.Name, fmt.Sprintf("shard %d has not been heard to have only its own rows of %s, so none is known to be absent; "+
 				"bring that shard back", id, table.Name)})

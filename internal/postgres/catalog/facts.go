@@ -240,8 +240,7 @@ type request struct {
 	known []oid
 	// seals has those read too.
 	seals bool
-	// interlocked says that the set-up has the interlock's functions.
-	interlocked bool
+	functions
 	// wary leaves out the values that only a user's type can print.
 	wary bool
 	// bare leaves out the set-up's own tables, so that a server without them logs no error.
@@ -260,7 +259,7 @@ func (q request) read(ctx context.Context, conn *pgconn.PgConn) (*facts, error) 
 }
 
 func (q request) readOnce(ctx context.Context, conn *pgconn.PgConn) (f *facts, err error) {
-	if q.interlocked, err = HasInterlock(ctx, conn); err != nil {
+	if q.functions, err = findFunctions(ctx, conn); err != nil {
 		return nil, err
 	}
 	f, err = q.query(ctx, conn)
@@ -268,7 +267,7 @@ func (q request) readOnce(ctx context.Context, conn *pgconn.PgConn) (f *facts, e
 		return f, err
 	}
 	// The set-up may have been renewed between the two queries.
-	if q.interlocked, err = HasInterlock(ctx, conn); !q.interlocked {
+	if q.functions, err = findFunctions(ctx, conn); !q.interlocked {
 		return f, err
 	}
 	return q.query(ctx, conn)
@@ -289,7 +288,7 @@ SET LOCAL jit = off; SET LOCAL lc_monetary = 'C';
 		partitions, more = "WHERE i.inhrelid <> ALL ('"+array(q.known)+"'::oid[])", linksDetail
 	}
 	if q.interlocked {
-		more += interlockDetail
+		more += q.interlockSQL()
 	}
 	if q.interlocked && q.seals {
 		more += sealsDetail

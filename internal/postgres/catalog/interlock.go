@@ -24,11 +24,7 @@ SELECT 'interlock', 0, to_json(f) FROM (
 UNION ALL
 SELECT 'guards', 0, to_json(f) FROM (
   SELECT oid, NOT freshet.has_triggers(oid, '%timeline%') AS unsealed,
-    -- A partition that was detached and attached unseen lacks the stamp that its table has. So does a dumped one, but its own trigger is newer than its link.
-    NOT freshet.has_triggers(oid, '%bucket%') OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = r.oid AND tgname = 'freshet_truncate' AND age(xmin) > age(link::xid) OFFSET 0)
-    AND ARRAY[pg_partition_root(oid)::oid] = ARRAY(
-      SELECT part FROM unnest(ARRAY[r.oid, pg_partition_root(r.oid)::oid]) part WHERE (SELECT true FROM pg_description
-        WHERE classoid = 'pg_trigger'::regclass AND objoid = (SELECT oid FROM pg_trigger WHERE tgrelid = part AND tgname = 'freshet_insert'))) AS unconfined,
+    NOT (freshet.has_triggers(oid, '%bucket%') {{stamped}}) AS unconfined,
     (SELECT bool_or(tgenabled <> 'A') FROM pg_trigger WHERE tgrelid = r.oid AND tgname = ANY (freshet.trigger_names())) AS disabled
   FROM relations r WHERE link IS NOT NULL AND partition) f`
 
@@ -69,10 +65,34 @@ type interlockFact struct {
 
 // HasInterlock reports whether the role can call the functions by which the set-up shows its interlock.
 func HasInterlock(ctx context.Context, conn *pgconn.PgConn) (bool, error) {
-	rows, err := postgres.Query(ctx, conn, `SELECT count(DISTINCT proname) = 5 FROM pg_proc
-WHERE proname IN ('seal', 'unadmitted', 'leaky', 'guarded', 'confined') AND pronamespace = to_regnamespace('freshet')
+	found, err := findFunctions(ctx, conn)
+	return found.interlocked, err
+}
+
+// functions says which of the set-up's a reading can call.
+type functions struct {
+	// interlocked says that the set-up has those of the interlock.
+	interlocked bool
+	// stamped says that it also has freshet.is_stamped, which format 4 lacks.
+	stamped bool
+}
+
+func findFunctions(ctx context.Context, conn *pgconn.PgConn) (functions, error) {
+	rows, err := postgres.Query(ctx, conn, `SELECT count(DISTINCT proname) FILTER (WHERE proname <> 'is_stamped') = 5, bool_or(proname = 'is_stamped') FROM pg_proc
+WHERE proname IN ('seal', 'unadmitted', 'leaky', 'guarded', 'confined', 'is_stamped') AND pronamespace = to_regnamespace('freshet')
   AND has_schema_privilege(pronamespace, 'USAGE') AND has_function_privilege(oid, 'EXECUTE')`)
-	return len(rows) == 1 && rows[0][0] == "t", err
+	if len(rows) != 1 {
+		return functions{}, err
+	}
+	return functions{interlocked: rows[0][0] == "t", stamped: rows[0][1] == "t"}, err
+}
+
+func (f functions) interlockSQL() string {
+	var stamped string
+	if f.stamped {
+		stamped = "AND freshet.is_stamped(oid)"
+	}
+	return strings.Replace(interlockDetail, "{{stamped}}", stamped, 1)
 }
 
 // shardFact is the one fact that cannot be asked for before the set-up SQL has run. It has the file's

@@ -245,7 +245,7 @@ BEGIN
     CONTINUE WHEN k.kinds[k.route] IS NULL OR NOT freshet.checks_rows();
     PERFORM freshet.require_buckets(k);
     CONTINUE WHEN freshet.lookups() ? k.prefix AND k.prefix NOT IN (SELECT prefix FROM freshet.tables_to_guard());
-    IF freshet.wants_buckets(k) AND NOT freshet.confined(k.relation) THEN
+    IF freshet.wants_buckets(k) AND NOT freshet.routing_proved(k.relation) THEN
       PERFORM freshet.refuse_strays(k, k.relation, freshet.owned_buckets()) WHERE NOT freshet.is_mover();
     END IF;
   END LOOP;

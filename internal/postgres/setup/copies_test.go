@@ -42,6 +42,8 @@ func TestAFullDumpIsRestoredWithItsInterlock(t *testing.T) {
 	pgtest.Exec(t, fresh, "SELECT freshet.admit()")
 	pgtest.Exec(t, fresh, write)
 	expectError(t, fresh, "INSERT INTO trips VALUES (3)", "FR003")
+	expect(t, fresh, isConfined+", freshet.seal() <> 0", "(f,t)")
+	pgtest.Exec(t, fresh, asMover+"DELETE FROM trips WHERE id = 1; SELECT freshet.publish()")
 	expect(t, fresh, isConfined+", freshet.seal() <> 0", "(t,t)")
 
 	// Nothing tells this from a promotion, although the timeline has the number that was admitted.

@@ -85,7 +85,7 @@ BEGIN
     total := counted[3];
     undoes := counted[4];
   ELSE
-    sought := (SELECT concat('\W(?:freshet(?:_\w+)?|set\s+unlogged', string_agg('|' || regexp_replace(replace(relname, '"', '""'), '[][\\^$.|?*+(){}]', '\\\&', 'g'), ''), ')(?!\w)')
+    sought := (SELECT concat('\W(?:freshet(?:_\w+)?|set\s+unlogged|(?:enable|disable|replica)\s+trigger', string_agg('|' || regexp_replace(replace(relname, '"', '""'), '[][\\^$.|?*+(){}]', '\\\&', 'g'), ''), ')(?!\w)')
       FROM pg_class WHERE oid = ANY (freshet.cached_relations()));
     IF nested THEN
       source := regexp_replace(regexp_replace(source, '^[^\n]*\n(?:[^"\n]{0,20}")?', ''), '"?\n[^\n]{0,12}PL/pgSQL.*', '');
@@ -198,6 +198,21 @@ BEGIN
 END
 $$;
 
+-- A command that disables the triggers voids their stamp. Freshet undoes that at once, so a stamp that held until then spares it the rows.
+CREATE OR REPLACE FUNCTION freshet.note_stamps(command text, path text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET jit = off AS $$
+BEGIN
+  PERFORM set_config('freshet.stamps', coalesce(string_agg(freshet.last_stamp(part), ','), ''), true)
+  FROM (SELECT altered[1] FROM regexp_matches(command, freshet.an_alteration(), 'gi') altered WHERE altered[2] ~* '\mtrigger\M' OFFSET 0) AS named(written),
+    freshet.tree(freshet.meant(written, path)) part
+  WHERE freshet.is_stamped(part);
+END
+$$;
+
+-- The session can write that note, but whoever can disable a trigger can also write its comment.
+CREATE OR REPLACE FUNCTION freshet.noted_stamps() RETURNS SETOF text LANGUAGE sql STABLE
+  RETURN string_to_table(current_setting('freshet.stamps', true), ',');
+
 -- A concurrent drop makes its index invalid, commits, and waits. If that is a published table's replica identity, every update fails
 -- meanwhile, and the command allows no earlier write that could unpublish the table. So it is refused. It is alone in its query.
 CREATE OR REPLACE FUNCTION freshet.keep_identity(path text) RETURNS void
@@ -229,11 +244,13 @@ BEGIN
     RETURN;
   ELSIF tag <> 'DROP INDEX' THEN
     command := freshet.next_command(context);
+    SET LOCAL freshet.stamps = '';
   END IF;
   BEGIN
     IF tag = 'DROP INDEX' THEN
       PERFORM freshet.keep_identity(path);
     ELSIF command <> '' AND freshet.follows_ddl() THEN
+      PERFORM freshet.note_stamps(command, path);
       PERFORM set_config(freshet.note_name('made way', context),
         CASE tag WHEN 'ALTER PUBLICATION' THEN freshet.unpublish_for(command, 'freshet') || freshet.unpublish_for(command, 'freshet_partitions')
         ELSE ARRAY(SELECT freshet.lift_for(command, path) UNION ALL SELECT freshet.unlist_for(command, path)) END::text, true);

@@ -1,10 +1,8 @@
 package setup_test
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -85,24 +83,4 @@ func countsAsChecked(t *testing.T, m *pgshard.Member) bool {
 	got, err := catalog.Load(t.Context(), pgtest.Connect(t, m.TierURL).PgConn(), specOf(2))
 	shardtest.Must(t, err)
 	return got.Tables[0].Confined
-}
-
-func TestADumpLeavesAPartitionedTableChecked(t *testing.T) {
-	t.Parallel()
-	m := pgtest.Start(t, pgtest.Options{}).Primary()
-	if restore(t, m, dump(t, startPartitioned(t))); !countsAsChecked(t, m) {
-		t.Error("nodes would refuse its absent keys")
-	}
-}
-
-func TestNodesDoubtALoadWithTheTriggersOff(t *testing.T) {
-	t.Parallel()
-	m := start(t, specOf(2), 0)
-	pgtest.Exec(t, m, dropEventTriggers+"; ALTER TABLE trips DISABLE TRIGGER freshet_insert; INSERT INTO trips VALUES (1); ALTER TABLE trips ENABLE ALWAYS TRIGGER freshet_insert")
-	expectError(t, m, "SELECT freshet.publish()", "has a row with id = 1")
-	var wrong error
-	if countsAsChecked(t, m) {
-		wrong = errors.New("a table with another shard's row counts as checked")
-	}
-	knownbug.Expect(t, "U404", wrong)
 }

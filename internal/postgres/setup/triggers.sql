@@ -84,16 +84,24 @@ CREATE OR REPLACE FUNCTION freshet.noted_labels(prefix text) RETURNS text[] LANG
 CREATE OR REPLACE FUNCTION freshet.relabelled(k freshet.keys) RETURNS boolean LANGUAGE sql STABLE
   RETURN CASE WHEN k.kinds[k.route] = 'enum' THEN NOT freshet.noted_labels(k.prefix) <@ freshet.label_marks(k) ELSE false END;
 
--- Whether the shard takes a table's rows only in its own buckets, and had no others when that began.
+-- Whether a table has the test of buckets, and its rows have passed it at some time.
 -- A look-up is routed as the relation's other tables are, so one that is new, or lacks a column, takes nothing from them.
-CREATE OR REPLACE FUNCTION freshet.confined(relation oid, whole boolean DEFAULT true) RETURNS boolean
+CREATE OR REPLACE FUNCTION freshet.routing_proved(relation oid, whole boolean DEFAULT true) RETURNS boolean
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
   RETURN NOT freshet.dormant()
     AND coalesce((SELECT bool_or(checked) AND bool_and(checked OR freshet.lookups() ? k.prefix)
       FROM freshet.keys k, freshet.shard s, LATERAL (SELECT k.prefix || ':confined' = ANY (s.prefixes) AND freshet.tests_route(k) AND NOT freshet.relabelled(k) OFFSET 0) AS own(checked)
-      WHERE k.relation = confined.relation AND k.prefix = ANY (freshet.confines())), false)
-    AND (SELECT bool_and(freshet.has_triggers(part, '%bucket%')) FROM freshet.tree(relation, whole) part) AND NOT freshet.regenerated(relation);
+      WHERE k.relation = routing_proved.relation AND k.prefix = ANY (freshet.confines())), false)
+    AND (SELECT bool_and(freshet.has_triggers(part, '%bucket%')) FROM freshet.tree(relation, whole) part);
+END
+$$;
+
+-- Whether the shard takes a table's rows only in its own buckets, and had no others when that began.
+CREATE OR REPLACE FUNCTION freshet.confined(relation oid, whole boolean DEFAULT true) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+  RETURN freshet.routing_proved(relation, whole) AND (SELECT bool_and(freshet.is_stamped(part)) FROM freshet.tree(relation, whole) part);
 END
 $$;
 
@@ -248,14 +256,14 @@ BEGIN
 END
 $$;
 
--- Stands for the row triggers of a table or partition as they are now. It is the comment of freshet_insert once Freshet has read the rows, or
+-- Stands for the triggers of a table or partition as they are now. It is the comment of freshet_insert once Freshet has read the rows, or
 -- marked them as unread. So a gap in the tests shows later: a detached partition loses that trigger, and to disable one changes its row.
 -- After a slash comes the freshet.route_expression, if there is one.
 CREATE OR REPLACE FUNCTION freshet.stamp(part oid) RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN (SELECT 'Freshet''s stamp ' || to_hex(bit_xor(hashtextextended(concat(oid, ' ', xmin) COLLATE "C", 0))) || rtrim('/' || freshet.route_expression(part), '/')
-    FROM pg_trigger WHERE tgrelid = part AND tgname = ANY (freshet.trigger_names()) AND tgname <> 'freshet_truncate' AND tgenabled = 'A' HAVING count(*) = 3);
+    FROM pg_trigger WHERE tgrelid = part AND tgname = ANY (freshet.trigger_names()) AND tgenabled = 'A' HAVING count(*) = 4);
 END
 $$;
 
@@ -265,6 +273,10 @@ BEGIN
   RETURN (SELECT description FROM pg_trigger t JOIN pg_description ON (objoid, classoid) = (t.oid, t.tableoid) WHERE tgrelid = part AND tgname = 'freshet_insert');
 END
 $$;
+
+-- Whether the triggers have tested every row since the stamp. A dump and pg_upgrade make them anew, and so leave no proof of that.
+CREATE OR REPLACE FUNCTION freshet.is_stamped(part oid) RETURNS boolean LANGUAGE sql STABLE
+  RETURN (freshet.last_stamp(part) = freshet.stamp(part)) IS TRUE;
 
 -- Whether a table's routing column has had another expression since its stamp.
 CREATE OR REPLACE FUNCTION freshet.regenerated(part oid) RETURNS boolean LANGUAGE sql STABLE
@@ -294,7 +306,8 @@ END
 $$;
 
 -- Gives a table and its partitions the triggers, and leaves alone what is right, since the seal goes by that.
--- Returns those that rows could have entered untested. With at_once, none can have since this transaction disabled a trigger.
+-- Returns those that rows could have entered untested. With at_once, it follows a command, and leaves any stamp that was void before
+-- that as it is, unless the command has touched the triggers.
 --
 -- PostgreSQL copies row triggers to partitions, and fires them in a subscription's worker. They run after
 -- the write, to see the row that other triggers left. Each partition needs its own for TRUNCATE.
@@ -310,6 +323,7 @@ DECLARE
   anew       boolean;
   lacking    oid[];
   untested   oid[];
+  unstamped  oid[];
   generated  boolean;
   t          record;
 BEGIN
@@ -327,10 +341,11 @@ BEGIN
     RETURN parts;
   END IF;
   anew := present <> ARRAY[conditions, conditions, conditions] OR buckets AND (NOT freshet.calls_test(k) OR freshet.regenerated(k.relation));
-  IF briefly AND (anew OR EXISTS (SELECT FROM unnest(parts) part WHERE NOT freshet.has_triggers(part, conditions))) THEN
+  unstamped := ARRAY(SELECT part FROM unnest(parts) part WHERE conditions LIKE '%bucket%' AND NOT at_once AND NOT freshet.is_stamped(part));
+  IF briefly AND (anew OR unstamped <> '{}' OR EXISTS (SELECT FROM unnest(parts) part WHERE NOT freshet.has_triggers(part, conditions))) THEN
     PERFORM freshet.lock_briefly(parts, 'SHARE ROW EXCLUSIVE');
   END IF;
-  IF anew THEN
+  IF anew OR k.relation = ANY (unstamped) THEN
     PERFORM freshet.lock_tree(k.relation);
     parts := ARRAY(SELECT freshet.tree(k.relation));
   END IF;
@@ -342,11 +357,9 @@ BEGIN
   lacking := ARRAY(SELECT part FROM unnest(parts) part WHERE anew OR NOT freshet.has_triggers(part, conditions));
   untested := ARRAY(SELECT part FROM unnest(lacking) part WHERE anew OR 4 > (SELECT count(*) FROM pg_trigger
     WHERE tgrelid = part AND tgname = ANY (freshet.trigger_names()) AND (tgenabled = 'A' OR at_once AND age(xmin) <= 0)));
-  -- Nodes doubt a partition that has come back with no stamp, and look again only when a trigger changes.
-  IF buckets AND NOT at_once AND freshet.last_stamp(k.relation) IS NOT NULL THEN
-    untested := ARRAY(SELECT unnest(untested) UNION SELECT part FROM unnest(parts) part WHERE freshet.last_stamp(part) IS NULL);
-    lacking := lacking || untested;
-  END IF;
+  -- Nodes look at a stamp again only when a trigger changes.
+  untested := ARRAY(SELECT unnest(untested) UNION SELECT unnest(unstamped) INTERSECT SELECT unnest(parts));
+  lacking := lacking || untested;
 
   FOR t IN SELECT * FROM (VALUES ('insert', 'NEW', 'NEW'), ('update', 'OLD', 'NEW'), ('delete', 'OLD', 'OLD')) AS v(event, before, after) WHERE anew LOOP
     EXECUTE format('CREATE OR REPLACE TRIGGER freshet_%1$s AFTER %1$s ON %2$s FOR EACH ROW WHEN (NOT %3$s) EXECUTE FUNCTION freshet.interlock(%4$L)',
@@ -377,8 +390,9 @@ BEGIN
   IF conditions LIKE '%bucket%' THEN
     generated := freshet.route_expression(k.relation) <> '';
     untested := ARRAY(SELECT unnest(untested) UNION SELECT tgrelid FROM unnest(parts) part JOIN pg_trigger g ON tgrelid = part AND tgname = 'freshet_insert'
-      WHERE CASE WHEN NOT at_once THEN freshet.last_stamp(part) IS DISTINCT FROM freshet.stamp(part) WHEN age(g.xmin) <= 0 THEN freshet.last_stamp(part) IS NULL END
-        OR generated AND freshet.regenerated(part));
+      WHERE CASE WHEN age(g.xmin) <= 0 THEN freshet.last_stamp(part) IS NULL END OR generated AND freshet.regenerated(part)
+      UNION SELECT part FROM unnest(lacking) part
+      WHERE pg_relation_filenode(part) IS NOT NULL AND (freshet.last_stamp(part) IN (SELECT freshet.noted_stamps())) IS NOT TRUE);
     PERFORM freshet.put_name_tags(k.prefix, parts);
     PERFORM freshet.put_stamp(part) FROM (SELECT unnest(untested) UNION SELECT unnest(lacking)) AS changed(part);
   END IF;
