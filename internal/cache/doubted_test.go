@@ -9,7 +9,7 @@ import (
 	"github.com/freshet/freshet/internal/protocol"
 )
 
-// A node that had not heard of the restart gave a token for the new run's log, in the old run's name. It has since told how far it got.
+// The reader's position lies in a record that the crash tore.
 func TestADoubtAboutAPromotionIsNoLossAtALaterRestart(t *testing.T) {
 	for name, c := range map[string]struct {
 		resumed         wal.LSN
@@ -21,11 +21,11 @@ func TestADoubtAboutAPromotionIsNoLossAtALaterRestart(t *testing.T) {
 	} {
 		n := newLateFeed()
 		n.primaryHolds(200, &protocol.Feed{To: 200})
-		read := token.Part{Epoch: 1, Incarnation: token.IncarnationOf(n.report.Incarnation.Booted), Position: wal.Position{Timeline: 1, LSN: 250}}
+		read := token.Part{Epoch: 1, Incarnation: token.IncarnationOf(n.report.Incarnation.Booted), Position: wal.Position{Timeline: 1, LSN: 201}}
 		whole := wal.SeamAt(wal.Never)
 		n.report.Lineage = &protocol.Lineage{Booted: 2e6, History: n.report.History,
-			Earlier: []protocol.Run{{Booted: n.report.Incarnation.Booted, History: n.report.History, Wrote: whole, Kept: whole, Named: 250}}}
-		n.report.Incarnation = protocol.Incarnation{Member: "m0", Booted: 2e6, Resumed: c.resumed, Lost: true, Doubted: c.doubted}
+			Earlier: []protocol.Run{{Booted: n.report.Incarnation.Booted, History: n.report.History, Wrote: whole, Kept: whole}}}
+		n.report.Incarnation = protocol.Incarnation{Member: "m0", Booted: 2e6, Recovered: c.resumed, Resumed: c.resumed + 40, Lost: true, Doubted: c.doubted}
 		n.primaryHolds(300, &protocol.Feed{To: 260})
 		n.primaryHolds(300, &protocol.Feed{To: 300, Commits: []origin.Commit{changing(300, "t:1")}})
 		var answer Answer

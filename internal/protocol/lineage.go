@@ -19,9 +19,8 @@ type Run struct {
 	// It wrote the log from Start to Held, if not further.
 	Start wal.Seam
 	Held  wal.LSN
-	// Wrote is where later incarnations of the same history took up the log, which decides a token that a writer got
-	// from this one. Kept is where one is known to have discarded some. That decides a token that a node made in this
-	// one's name, since the node may not yet have heard of the next.
+	// Wrote is where later incarnations of the same history took up the log, which decides its tokens.
+	// Kept is where one is known to have discarded some. Nodes of def741c judge a reader's token by that.
 	Wrote, Kept wal.Seam
 	// A promotion at Safe or later has all that it acknowledged, by the word of a quorum that was seen to be in force.
 	// Safe is Never if there was none when it last answered.
@@ -41,9 +40,8 @@ type Run struct {
 	// Interlude is as in its own origin.Note, which followed that of the run that booted at InterludeAfter.
 	Interlude      origin.Recovery   `codec:"ignorable" json:",omitempty"`
 	InterludeAfter origin.ServerTime `codec:"ignorable" json:",omitempty"`
-	// Named is how far a node is known to have served the log in its name. Changed is where it was seen to have a commit to a cached table, or its note.
-	// Fed is the last such commit that a feed brought in its name, which may be a successor's.
-	Named, Changed, Fed wal.LSN `codec:"ignorable" json:",omitempty"`
+	// Followed is how far a feed brought its log with no gap and no commit. Changed is where it was seen to have a commit to a cached table, or its note.
+	Followed, Changed wal.LSN `codec:"ignorable" json:",omitempty"`
 }
 
 // Restored says that a dump had replaced the database's contents by a position of a run, and gave them a heritage. It is zero if none has.
@@ -75,8 +73,8 @@ func (r *Run) Is(other *Run) bool { return r.Booted == other.Booted && r.History
 // Learn takes in another account of the same run, and reports whether that had news.
 func (r *Run) Learn(other *Run) bool {
 	wrote, kept, held, safe, twin := r.Wrote, r.Kept, r.Held, r.Safe, r.Twin
-	restored, further := r.Restored, other.Named > r.Named || other.Changed > r.Changed || other.Fed > r.Fed
-	r.Named, r.Changed, r.Fed = max(r.Named, other.Named), max(r.Changed, other.Changed), max(r.Fed, other.Fed)
+	restored, further := r.Restored, other.Followed > r.Followed || other.Changed > r.Changed
+	r.Followed, r.Changed = max(r.Followed, other.Followed), max(r.Changed, other.Changed)
 	r.Twin, r.Restored = max(twin, other.Twin), restored.Join(other.Restored)
 	if r.Recovery = cmp.Or(r.Recovery, other.Recovery); held < other.Held {
 		r.Recovery, r.NextXID = cmp.Or(other.Recovery, r.Recovery), other.NextXID

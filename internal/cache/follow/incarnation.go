@@ -53,7 +53,7 @@ type logIdentity struct {
 // that fed it may be gone, and their successors know nothing of what came before.
 func (s *Shard) adoptLog(now clock.Instant, report *protocol.Report) bool {
 	before := s.incarnation
-	s.next.Lineage.Serve(max(s.next.Applied, s.reach), s.lastCommit)
+	s.next.Lineage.Apply(s.next.Applied, s.lastCommit)
 	if theirs := &report.Incarnation; s.next.Applied <= before.Held || theirs.Booted == before.Booted && theirs.Seen > before.Seen {
 		s.followed = min(s.next.Applied, before.Held)
 	}
@@ -206,11 +206,7 @@ func (s *Shard) adoptRestart(now clock.Instant, report *protocol.Report) bool {
 	switch {
 	case ours.Booted == 0 || flaw.On(flaw.Continuity):
 	case theirs.Continues == ours.Booted && theirs.Witnessed >= s.next.Applied && theirs.Inherited >= max(s.followed, ours.Supplied):
-		s.next.Lineage.Serve(wal.Never, s.lastCommit) // Other nodes may go on in the old run's name for any time.
 	case s.next.Solo || noWitness || now.Sub(s.pendingAt) > witnessPatience:
-		if theirs.Start(report.History).Lacks(s.next.Applied) && theirs.Witnessed < s.next.Applied {
-			s.next.Lineage.Retract()
-		}
 		s.undone = ours.Booted
 		s.noteNewRun(now, true)
 		s.rewind(now, report.History, 0)

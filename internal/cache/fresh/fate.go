@@ -61,10 +61,7 @@ func (v *View) infer(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 	} else if r == nil {
 		return v.judgeStranger(part, arrived)
 	}
-	seam, cut := r.seam(part.Exact), r.Kept
-	if part.Exact {
-		cut = r.Wrote
-	}
+	seam := g.seam(r, part.Exact)
 	end := min(r.shared, seam.Replayed, r.suspected.Replayed)
 	switch {
 	case at.LSN < r.floor:
@@ -78,7 +75,7 @@ func (v *View) infer(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 	case at.LSN > r.shared && flaw.On(flaw.Undone) && v.Quorum:
 		return foreign, end
 	case at.LSN > r.shared && r.UpgradedTo != 0 && r.History.System != v.History.System,
-		at.LSN <= r.shared && !cut.Lacks(at.LSN) && seam.Min(r.suspected).Lacks(at.LSN):
+		at.LSN <= r.shared && !r.Wrote.Lacks(at.LSN) && seam.Min(r.suspected).Lacks(at.LSN):
 		// The node may have missed what others saw: the rollback of that upgrade, or the end of the last run.
 		return lostIf(v.confirmed(max(arrived, g.Conferred))), end
 	case at.LSN > r.shared || seam.Lacks(at.LSN):

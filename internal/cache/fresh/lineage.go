@@ -55,8 +55,8 @@ type Progress struct {
 	Twin               wal.LSN
 	Idle               protocol.Idle
 	NextXID            origin.XID
-	// Named, Changed and Fed are as in protocol.Run.
-	Named, Changed, Fed wal.LSN
+	// Followed and Changed are as in protocol.Run.
+	Followed, Changed wal.LSN
 	// recalled is Unquorate in the account that the node started with.
 	recalled wal.LSN
 }
@@ -74,32 +74,29 @@ type run struct {
 	hearsay bool
 	// Tokens from before since are not its own, but from when the same server had another database in this one's place.
 	since wal.LSN
-	// The notes do not show its log to survive from unnoted on, unless that is zero. With broken, nor can a successor have written all that was served in its name.
+	// The notes do not show its log to survive from unnoted on, unless that is zero.
 	unnoted wal.LSN
-	broken  bool
 	// A dump has replaced what it wrote before floor.
 	floor wal.LSN
 }
 
 // Advance notes news of the current run.
 func (g *Lineage) Advance(progress Progress) {
-	progress.Named, progress.Changed, progress.Fed = g.progress.Named, g.progress.Changed, g.progress.Fed
+	progress.Followed, progress.Changed = g.progress.Followed, g.progress.Changed
 	progress.recalled = g.progress.recalled
 	g.progress = progress
 }
 
-// Serve notes how far the node has served the log in the current run's name, and the feed's last commit.
-func (g *Lineage) Serve(reach wal.LSN, lastCommit origin.Landmark) {
-	if g.progress.Named = max(g.progress.Named, reach); lastCommit.Stamp == 0 {
-		return
+// Apply notes how far the feed has brought the current run's log, and its last commit.
+func (g *Lineage) Apply(applied wal.LSN, lastCommit origin.Landmark) {
+	p := &g.progress
+	if lastCommit.Stamp != 0 {
+		p.Changed = max(p.Changed, lastCommit.Through)
 	}
-	if g.progress.Fed = max(g.progress.Fed, lastCommit.Through); lastCommit.Through <= g.progress.Held {
-		g.progress.Changed = max(g.progress.Changed, lastCommit.Through)
+	if skipped := g.Resumed() < p.Followed && p.Followed < lastCommit.Through; !skipped {
+		p.Followed = max(p.Followed, applied)
 	}
 }
-
-// Retract undoes Serve, since what was served past the next run's start may have been this one's after all.
-func (g *Lineage) Retract() { g.progress.Named = 0 }
 
 // Resumed is where the current run began to write, or a later position.
 func (g *Lineage) Resumed() wal.LSN { return g.start.Resumed }
@@ -219,8 +216,7 @@ func (g *Lineage) edit() {
 	}
 	current := &g.runs[len(g.runs)-1]
 	current.Twin, current.NextXID = max(current.Twin, g.progress.Twin), g.progress.NextXID
-	current.Named, current.Changed = max(current.Named, g.progress.Named), max(current.Changed, g.progress.Changed)
-	current.Fed = max(current.Fed, g.progress.Fed)
+	current.Followed, current.Changed = max(current.Followed, g.progress.Followed), max(current.Changed, g.progress.Changed)
 	if g.progress.Idle.Through > current.Idle.Through {
 		current.Idle = g.progress.Idle
 	}
@@ -285,7 +281,7 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 		g.notes = nil
 	}
 	g.edit()
-	g.segmentBytes, g.progress.Named, g.progress.Changed, g.progress.Fed = next.Segment, 0, 0, 0
+	g.segmentBytes, g.progress.Followed, g.progress.Changed = next.Segment, 0, 0
 	current := run{Run: protocol.Run{Booted: next.Booted, History: g.history, Start: next.Start(g.history), Wrote: whole, Kept: whole},
 		name: token.IncarnationOf(next.Booted), member: next.Member}
 	if old := g.replaced; old != nil && g.upgrades(old, next) {
@@ -299,7 +295,7 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 	g.runs = slices.DeleteFunc(g.runs, func(r run) bool {
 		if r.Is(&current.Run) {
 			current.Start, current.Twin, current.Restored, current.Recovery = current.Start.Min(r.Start), r.Twin, r.Restored, r.Recovery
-			current.Named, current.Changed, current.Fed = r.Named, r.Changed, r.Fed
+			current.Followed, current.Changed = r.Followed, r.Changed
 			current.Interlude, current.InterludeAfter = r.Interlude, r.InterludeAfter
 		}
 		return r.Is(&current.Run)
@@ -376,7 +372,7 @@ func (v *View) place(part *token.Part, at wal.Position) {
 	g := &v.Lineage
 	part.Position, part.Incarnation, part.Exact, part.Database = at, g.Current, false, 0
 	for i := len(g.runs) - 1; i >= 0; i-- {
-		if r := &g.runs[i]; r.History.Timeline == at.Timeline && r.History.System == v.History.System && at.LSN <= r.shared && r.floor != wal.Never && !r.seam(false).Min(r.suspected).Lacks(at.LSN) {
+		if r := &g.runs[i]; r.History.Timeline == at.Timeline && r.History.System == v.History.System && at.LSN <= r.shared && r.floor != wal.Never && !g.seam(r, false).Min(r.suspected).Lacks(at.LSN) {
 			part.Incarnation, part.Position.LSN = r.name, max(at.LSN, r.since, r.floor)
 			return
 		}

@@ -119,16 +119,14 @@ func (g *Lineage) measureNotes() {
 	for i := range len(g.runs) - 1 {
 		r := &g.runs[i]
 		end := wal.Never
-		r.broken = false
 		switch n := g.noteOf(r.name); {
 		case r.History.System != g.history.System && !g.upgraded(r):
 		case n >= 0:
 			end = g.notedEnd(n)
-			r.broken = n+1 < len(g.notes) && end < g.notes[n+1].Began
 		case r.Start.Replayed < max(g.notedFrom(), g.notes[0].GuardedFrom):
 			continue // It is older than they are, or needed none.
-		case r.HasWritten() || g.lacksWriter(r) || !r.seenToItsEnd(&g.runs[i+1]):
-			end, r.broken = r.Start.Replayed, g.lacksWriter(r)
+		case r.HasWritten() || !r.seenToItsEnd(&g.runs[i+1]):
+			end = r.Start.Replayed
 		}
 		if r.unnoted = 0; end < r.shared {
 			r.unnoted = end + 1
@@ -136,28 +134,20 @@ func (g *Lineage) measureNotes() {
 	}
 }
 
-// lacksWriter reports whether a commit came in a run's name, and no run with a note began between that one's start and the commit.
-func (g *Lineage) lacksWriter(r *run) bool {
-	return r.Start.Resumed < r.Fed && r.Fed <= r.shared && !slices.ContainsFunc(g.notes, func(n origin.Note) bool { return r.Start.Replayed <= n.Began && n.Began < r.Fed })
-}
-
-// seam returns where the log ends that a writer's part of the run can stand for, or else a node's. A node's may be of a successor's log:
-//
-//  1. A restarts at 100 as B, out of the keepers' reach.
-//  2. A replica brings a node B's log up to 150, and the node puts that in a token, in A's name.
-//
-// That takes a node which got so far while it knew only A, and nothing may show that A itself had log which is gone.
-func (r *run) seam(exact bool) wal.Seam {
-	wrote := r.Wrote
+// seam returns where the log ends that a writer's part of a run can stand for, or else a reader's. Keepers see to it that both lie in the run's own log.
+func (g *Lineage) seam(r *run, writer bool) wal.Seam {
+	seam := r.Wrote
 	if r.unnoted != 0 {
-		wrote = wrote.Min(wal.Seam{Replayed: r.unnoted - 1, Resumed: wal.Never})
+		noted := r.unnoted - 1
+		if !writer && !r.HasWritten() && g.noteOf(r.name) < 0 {
+			noted = max(noted, r.Followed) // So far the rows were those that the run began with.
+		}
+		seam.Replayed = min(seam.Replayed, noted)
 	}
-	if exact {
-		return wrote
-	} else if r.broken || wrote.Lacks(r.Changed) {
-		return r.Kept.Min(wrote)
+	if !writer && seam.Replayed < seam.Resumed {
+		seam.Replayed++ // A replica's bound may lie in a record that a crash then tore.
 	}
-	return r.Kept.Min(wal.Seam{Replayed: max(wrote.Replayed, r.Named), Resumed: max(wrote.Resumed, r.Named)})
+	return seam
 }
 
 // noteBytes is less log than a note, a write and a shutdown take.

@@ -41,11 +41,11 @@ func TestARunsOwnPromotionExplainsNoLaterRecovery(t *testing.T) {
 }
 
 // A replica brings the node a commit at 300, which no probe of the primary covers.
-func TestAReadInARunsNameIsKeptOnlyIfTheNotesHaveAWriterForIt(t *testing.T) {
+func TestAReadInARunsNameIsKeptOnlyAsFarAsThatRunsLog(t *testing.T) {
 	history := wal.History{System: 1, Timeline: 1}
 	fateWith := func(notes ...origin.Note) fate {
 		v := viewAfter(begins(history, protocol.Incarnation{Booted: secondRun, Resumed: 100}, 150),
-			func(v *View) { v.Lineage.Serve(300, origin.Landmark{Through: 300, Stamp: 1}) },
+			func(v *View) { v.Lineage.Apply(300, origin.Landmark{Through: 300, Stamp: 1}) },
 			begins(history, protocol.Incarnation{Booted: thirdRun, Resumed: 5000}, 9000), noted(notes...), advances(Progress{Held: 9000, Seen: arrival}))
 		v.Horizon = arrival
 		got, _ := v.judge(&token.Part{Incarnation: token.IncarnationOf(secondRun), Position: wal.Position{Timeline: 1, LSN: 300}}, arrival)
@@ -58,8 +58,11 @@ func TestAReadInARunsNameIsKeptOnlyIfTheNotesHaveAWriterForIt(t *testing.T) {
 	if got := fateWith(first); got != lost {
 		t.Errorf("after a restore from before the run: fate %d", got)
 	}
-	if a, b := fateWith(first, own, successor), fateWith(first, successor); a != familiar || b != familiar {
-		t.Errorf("after restarts: fates %d and %d", a, b)
+	if a, b := fateWith(first, own, successor), fateWith(first, successor); a != lost || b != lost {
+		t.Errorf("after a restored copy wrote and restarted: fates %d and %d", a, b)
+	}
+	if got := fateWith(first, own); got != familiar {
+		t.Errorf("after a restart: fate %d", got)
 	}
 }
 

@@ -292,7 +292,17 @@ func (gd *Guard) Filled(now clock.Instant, id origin.LeaseID, fill origin.Fill) 
 //  2. B is promoted, and C follows it. The second keeper, with the former list, releases a fill from C before it probes C again.
 //  3. The session's token lies past the fork, under the old timeline. With no quorum to excuse that, it is told of a loss.
 func (gd *Guard) releases(g *grant) bool {
-	return g.terms.Trusted && len(gd.config.FormerLists) == 0 && gd.ledger.Durability.Release(g.member, g.fill.Upper)
+	return g.terms.Trusted && len(gd.config.FormerLists) == 0 && gd.ofItsRun(g) && gd.ledger.Durability.Release(g.member, g.fill.Upper)
+}
+
+// ofItsRun reports whether a fill is known to be of no later run of the primary than its terms name.
+func (gd *Guard) ofItsRun(g *grant) bool {
+	c := &gd.ledger.Continuity
+	return g.lease.Primary || !gd.outlivedItsRun(g) && (c.Accounts(g.member, g.fill.Receiver) || origin.LastWhole(g.fill.Upper) <= c.Owned())
+}
+
+func (gd *Guard) outlivedItsRun(g *grant) bool {
+	return g.terms.Booted != 0 && g.terms.Booted != gd.ledger.Incarnation().Booted
 }
 
 // confirm publishes a fill once later probes show that its member had not left the history,
@@ -301,7 +311,7 @@ func (gd *Guard) confirm(now clock.Instant, g *grant) bool {
 	m := gd.ledger.Member(g.member)
 	// A primary that has crashed may have lost what it showed, and written other log in its place.
 	if history := gd.ledger.Leadership.History(); history.System != g.terms.System || history.Timeline != g.terms.Timeline ||
-		g.lease.Primary && m.Started != g.run || now.Sub(g.filledAt) > ConfirmTime {
+		g.lease.Primary && m.Started != g.run || gd.outlivedItsRun(g) || now.Sub(g.filledAt) > ConfirmTime {
 		gd.discard(g)
 		return true
 	}
@@ -329,7 +339,7 @@ func (gd *Guard) confirm(now clock.Instant, g *grant) bool {
 		// The bound lies in log that no commit has had a reason to flush.
 		gd.prober.ForceRecordAtMostEvery(now, prober.ForceInterval)
 	}
-	if !durable || gd.ledger.Newest().At < g.filledAt {
+	if !durable || !gd.ofItsRun(g) || gd.ledger.Newest().At < g.filledAt {
 		return false
 	}
 	g.lastCommit = lastCommit

@@ -47,6 +47,7 @@ func (l *Ledger) setHistory(now clock.Instant, history wal.History) {
 func (l *Ledger) forgetPositions(shared wal.LSN) {
 	l.proofs, l.Durability.secure, l.Durability.released = nil, min(l.Durability.secure, shared), min(l.Durability.released, shared)
 	l.Durability.acknowledged, l.Durability.unchecked = min(l.Durability.acknowledged, shared), sighting{}
+	l.Continuity.owned = min(l.Continuity.owned, shared)
 	l.Durability.certainty = certainty{through: min(l.Durability.certainty.through, shared)}
 	for i := range l.members {
 		l.members[i].target = 0

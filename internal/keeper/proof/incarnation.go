@@ -17,6 +17,7 @@ type Continuity struct {
 	repromotion repromotion
 	// lastHeld is how far the last primary of an earlier history was seen to have flushed.
 	lastHeld wal.LSN
+	owned    wal.LSN
 	// leader is the member that last answered as the history's primary, unless primarySince is zero.
 	leader int
 	// primarySince is when the log was last found to have a new primary, or zero if the history's has not answered.

@@ -65,6 +65,7 @@ func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Samp
 		l.Continuity.learnDescent(i)
 	}
 	l.Continuity.confirmSwitches()
+	l.Continuity.learnOwned()
 	quorum := l.Durability.Quorum()
 	if quorum && !l.hadQuorum {
 		// The settings, the declaration or a mark changed. What was acknowledged or served until

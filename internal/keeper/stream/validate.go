@@ -21,7 +21,7 @@ func (rd *Reader) validate(now clock.Instant) {
 			return
 		}
 	}
-	limit = min(limit, source.Replayed)
+	limit = min(limit, source.Replayed, rd.ledger.Continuity.Owned())
 	if flaw.On(flaw.Fingerprint) && l.Ready() && !source.Primary {
 		limit = l.Head
 	}
@@ -132,5 +132,6 @@ func (rd *Reader) ValidationNeeds(member int) bool {
 	}
 	secures := rd.ledger.Durability.Awaited(member) && rd.ledger.Durability.Secure() < rd.log.Head && !rd.ledger.Durability.Suffices(rd.stream.member)
 	awaitsReplay := rd.FromPrimary() && rd.ledger.Continuity.Replayed() < rd.log.Head
-	return member == rd.stream.member || secures || awaitsReplay
+	owns := rd.ledger.Leadership.IsPrimary(member) && rd.ledger.Continuity.Owned() < min(rd.log.Head, rd.ledger.Member(rd.stream.member).Replayed)
+	return member == rd.stream.member || secures || awaitsReplay || owns
 }

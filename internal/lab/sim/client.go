@@ -277,7 +277,6 @@ func (q *request) Answer(answer cache.Answer) {
 	q.done = true
 	q.process.unanswered--
 	w.unanswered--
-	w.noteGiven(q, answer.Token)
 	w.After(w.hop(), func() { q.answered(answer) })
 }
 
@@ -337,7 +336,7 @@ func (w *World) placesGivenUp(sent, returned []byte) (places []check.Place) {
 	after, _ := token.Parse(nil, returned)
 	for _, p := range before {
 		if !slices.ContainsFunc(after, func(kept token.Part) bool { return reflect.DeepEqual(kept, p) }) {
-			places = append(places, check.Place{Shard: w.store.Shards[p.Shard], Position: p.Position, Run: p.Incarnation, Writer: p.Exact, Recorded: p.Recorded(), Untold: !p.Exact && w.untold(&p)})
+			places = append(places, check.Place{Shard: w.store.Shards[p.Shard], Position: p.Position, Run: p.Incarnation, Writer: p.Exact, Recorded: p.Recorded(), Forgotten: w.forgotten(&p)})
 		}
 	}
 	return places

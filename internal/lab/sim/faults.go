@@ -40,7 +40,6 @@ func (w *World) last(d time.Duration, undo func(), format string, args ...any) {
 }
 
 func (w *World) killNode(n *node, d time.Duration) {
-	w.muffle(0)
 	w.kill(n)
 	w.expire(n, d)
 	w.last(d, func() { w.start(n) }, "%s is killed", n.id)
@@ -62,7 +61,6 @@ func (w *World) restartNode(n *node, d time.Duration) {
 }
 
 func (w *World) pauseNode(n *node, d time.Duration) {
-	w.muffle(d)
 	n.awake.Shut()
 	w.expire(n, d)
 	w.last(d, n.awake.Open, "%s is paused", n.id)
@@ -88,7 +86,6 @@ func (w *World) cut(paths []path, d time.Duration, format string, args ...any) {
 }
 
 func (w *World) cutFromNodes(n *node, in, out bool, d time.Duration) {
-	w.muffle(d)
 	var paths []path
 	for _, other := range w.nodes {
 		if in && other != n {

@@ -120,9 +120,6 @@ type World struct {
 	noAccounts bool
 	// unanswered counts the reads that wait on a living node.
 	unanswered int
-	// given has the new tokens that nodes have answered with, and muffled the times when some node could tell the others nothing.
-	given   []givenToken
-	muffled []interval
 	// lasting counts faults that have not ended.
 	lasting int
 	// longest is how long a random fault may last.

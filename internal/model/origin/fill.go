@@ -63,6 +63,8 @@ type Fill struct {
 	Writer XID
 	// Archived says that the replica may have been replaying a commit from an archive, of which it had received at most a part.
 	Archived bool
+	// Receiver is as in Sample, once Upper had been read.
+	Receiver PID
 	// Epoch is that of the bucket's claim, in the row's snapshot.
 	Epoch keyspace.Epoch
 	// Error says why a fill failed, and Locked that it was for a lock on the table.
@@ -108,3 +110,6 @@ func ReplicaUpper(replay, receive wal.LSN) wal.LSN {
 
 // WithinRecord reports whether a bound is one that ReplicaUpper put into the next record. No record ends at an odd position.
 func WithinRecord(upper wal.LSN) bool { return upper%2 == 1 }
+
+// LastWhole returns the end of the last record that a bound surely covers.
+func LastWhole(upper wal.LSN) wal.LSN { return upper &^ 1 }

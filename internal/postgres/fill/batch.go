@@ -34,7 +34,7 @@ const (
 	afterSQL = `SELECT CASE WHEN current_setting('restore_command') <> '' THEN (pg_stat_get_wal_receiver()).pid IS NULL
 		OR pg_last_wal_replay_lsn() > pg_last_wal_receive_lsn() END,
 	CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_insert_lsn() END,
-	pg_last_wal_replay_lsn(), pg_last_wal_receive_lsn(), pg_is_in_recovery()`
+	pg_last_wal_replay_lsn(), pg_last_wal_receive_lsn(), pg_is_in_recovery(), (pg_stat_get_wal_receiver()).pid::bigint`
 )
 
 var (
@@ -70,6 +70,7 @@ type bounds struct {
 	otherLabels           bool
 	lower, upper          wal.LSN
 	archived              bool
+	receiver              origin.PID
 	// checkedAbsence says that deadIndex and otherLinks were looked for after the lookups.
 	checkedAbsence bool
 	// excused says that the table has not been invalidated since the connection settled.
@@ -155,7 +156,7 @@ func (c *conn) runTogether(l *lookup, jobs []job) error {
 		case b.otherLinks && deniesRows:
 			j.done(failed(errLinks))
 		default:
-			fill.Upper, fill.Archived = b.upper, b.archived
+			fill.Upper, fill.Archived, fill.Receiver = b.upper, b.archived, b.receiver
 			j.done(fill)
 		}
 	}
@@ -337,13 +338,13 @@ func (r *results) takeBounds(values [][]byte) {
 		if len(values) == 6 {
 			r.identity = identity{origin.ServerTime(eightBytes(values[4])), wal.Database(eightBytes(values[5]))}
 		}
-	case r.index >= len(r.fills) && len(values) == 9:
-		r.counts = append(r.counts, read)
+	case r.index >= len(r.fills) && len(values) == 10:
+		r.counts, r.receiver = append(r.counts, read), origin.PID(eightBytes(values[5]))
 		restores, values := isTrue(values[0]), values[1:]
-		r.checkedAbsence = values[6] != nil
-		r.deadIndex, r.otherLinks = isTrue(values[6]), r.otherLinks || isTrue(values[7])
-		r.excused = values[5] == nil
-		r.sameFields, r.sameKey = r.sameFields && isTrue(values[4]), r.excused || isTrue(values[5])
+		r.checkedAbsence = values[7] != nil
+		r.deadIndex, r.otherLinks = isTrue(values[7]), r.otherLinks || isTrue(values[8])
+		r.excused = values[6] == nil
+		r.sameFields, r.sameKey = r.sameFields && isTrue(values[5]), r.excused || isTrue(values[6])
 		r.replica = isTrue(values[3])
 		r.upper = origin.ReplicaUpper(lsn(values[1]), lsn(values[2]))
 		if r.primary {

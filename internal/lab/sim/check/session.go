@@ -2,6 +2,7 @@ package check
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
@@ -99,19 +100,26 @@ type Place struct {
 	Writer bool
 	// Recorded says that the store had recorded it.
 	Recorded bool
-	// Untold says that a node was killed, paused or cut off just when it was given.
-	Untold bool
+	// Forgotten says that no running node knows the run, nor etcd.
+	Forgotten bool
 }
 
-// rememberedRuns is how many the manual says that nodes keep.
-const rememberedRuns = 16
+func (p Place) String() string {
+	return fmt.Sprintf("%v of run %d (writer %t, recorded %t, forgotten %t)", p.Position, p.Run, p.Writer, p.Recorded, p.Forgotten)
+}
 
-// cannotBeShown reports whether nothing may be left that tells a place from a discarded one. A run can lack its note. And a
-// reader's place can be of a run that wrote nothing, or past its run's end, which only the node that gave it could tell.
-func (c *Checker) cannotBeShown(p Place) bool {
+// looksDiscarded reports whether a place with no record is in one of the histories of journal/lost-limits.md.
+func (p Place) looksDiscarded() bool {
 	end, noted := p.Shard.Noted(p.Run)
-	forgotten := !noted && p.Shard.Promotions+p.Shard.Restarts >= rememberedRuns
-	return p.Run != 0 && (!noted && !p.Shard.NotesAllWriters() || end != wal.Never && p.Shard.Unguarded(p.Position.LSN) || !p.Writer && (p.Untold || forgotten) && p.Position.LSN > end)
+	switch {
+	case p.Run == 0:
+		return false
+	case !p.Writer && p.Shard.OfBriefSuccessor(p.Run, p.Position.LSN):
+		return true
+	case !noted:
+		return p.Forgotten || p.Shard.CommittedInherited(p.Run)
+	}
+	return p.Forgotten && end != wal.Never && p.Shard.Unguarded(p.Position.LSN)
 }
 
 // mayBeReported reports whether a place may be called lost. For one that was recorded, nothing but the truth will do.
@@ -119,14 +127,14 @@ func (c *Checker) mayBeReported(p Place) bool {
 	if p.Recorded {
 		return !p.Shard.Remembers(p.Run, p.Position.LSN-1)
 	}
-	return p.Shard.MayHaveLost(p.Position) || !c.NoNeedlessAlarms && c.cannotBeShown(p)
+	return p.Shard.MayHaveLost(p.Position) || p.looksDiscarded()
 }
 
 // Lost judges the answer that the store has lost one of some places that the session held. The session
 // has been told, and is no longer owed what was lost. What survived, it still is.
 func (c *Checker) Lost(read Read, places []Place) {
 	if !slices.ContainsFunc(places, c.mayBeReported) {
-		c.Failf(ReadYourWrites, "a read of %s was told that a write was lost, but none can have been", read.Key.Name)
+		c.Failf(ReadYourWrites, "a read of %s was told that a write was lost, but none can have been: %v", read.Key.Name, places)
 		return
 	}
 	if s := read.Session; s != nil {

@@ -123,6 +123,9 @@ func (m *Member) boot() {
 
 // Crash stops the server at once. What it has flushed stays.
 func (m *Member) Crash() {
+	if m.Up() && m == m.shard.Primary {
+		m.shard.endRun(m)
+	}
 	m.loseUnflushed()
 	m.Locks.ReleaseAll()
 	m.noting = false

@@ -205,6 +205,8 @@ func (m *Member) Fill(lease origin.Lease, reply func(origin.Fill)) {
 		}
 		if m.primary {
 			fill.Lower = 0
+		} else if m.connected() {
+			fill.Receiver, _ = m.pids()
 		}
 		reply(fill)
 	})

@@ -65,8 +65,11 @@ type Shard struct {
 	// twinned has the timelines of promoted histories that are the very same as another. To keepers that is one primary, restored.
 	promoted []wal.History
 	twinned  []wal.Timeline
-	// unnoted says that log has been written that no trigger saw: without the interlock, or by an earlier run's prepared transaction.
-	unnoted bool
+	// heirs are the runs that have committed what an earlier one prepared, which no trigger sees.
+	heirs []token.Incarnation
+	// brief are those that ended within a second of the run before, which was at endedAt.
+	brief   []token.Incarnation
+	endedAt virtual.Time
 	// diverged says that some log, if only part of a record, may not have outlived a promotion.
 	diverged bool
 	// unsafe says that a quorum's word may not cover a promotion. One discarded log that a synchronous replica had, which
@@ -115,8 +118,22 @@ func (s *Shard) Remembers(run token.Incarnation, end wal.LSN) bool {
 // Unguarded reports whether the interlock was off at a position, or has been since.
 func (s *Shard) Unguarded(lsn wal.LSN) bool { return lsn < s.Primary.shownNotes()[0].GuardedFrom }
 
-// NotesAllWriters reports whether every run that has written to the surviving log has its note there.
-func (s *Shard) NotesAllWriters() bool { return !s.unnoted && len(s.Primary.notes()) < keptNotes }
+// CommittedInherited reports whether a run has committed what an earlier one prepared.
+func (s *Shard) CommittedInherited(run token.Incarnation) bool { return slices.Contains(s.heirs, run) }
+
+// OfBriefSuccessor reports whether a position is past a run's log, in that of a run which came and went within a second.
+func (s *Shard) OfBriefSuccessor(run token.Incarnation, lsn wal.LSN) bool {
+	log := s.Primary.log
+	i := slices.IndexFunc(log, func(r *Record) bool { return r.End >= lsn })
+	return i >= 0 && slices.Contains(s.brief, log[i].Run) && !slices.ContainsFunc(log[i:], func(r *Record) bool { return r.Run == run })
+}
+
+func (s *Shard) endRun(m *Member) {
+	if s.endedAt != 0 && m.loop.Now()-s.endedAt < time.Second {
+		s.brief = append(s.brief, token.IncarnationOf(m.started))
+	}
+	s.endedAt = m.loop.Now()
+}
 
 // Followed reports whether a replica has log of a history's last timeline.
 func (m *Member) Followed(history wal.History) bool {

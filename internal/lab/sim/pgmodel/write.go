@@ -68,8 +68,9 @@ func (m *Member) insert(r *Record) {
 	} else if m.noting {
 		r.notes = m.notes()
 	}
-	if m.noting = false; last.after.interlock.seal == 0 || last.after.interlock.prepared != nil && last.after.interlock.prepared.run != m.run {
-		m.shard.unnoted = true
+	m.noting = false
+	if p := last.after.interlock.prepared; p != nil && p.run != m.run && r.after.interlock.prepared == nil {
+		m.shard.heirs = append(m.shard.heirs, r.Run)
 	}
 	m.log, m.partial = append(m.log, r), 0
 	m.shown = len(m.log)
