@@ -35,6 +35,19 @@ If C is a promoted copy, read "forked at" for "began at".
 The last pair is the weakest. Before the nodes go back to A they call that token kept, as in the first pair. So the alarm comes of how cuts are recorded, and a rule could remove it at the price of
 one more history of the first kind. That was left, since it would end a true `LOST`.
 
+## The alarms that the judge allows
+
+These are for tokens with no record, and count the notes as evidence. Freshet says `LOST` in each, since the other answer can be an older row.
+
+| Evidence | Nothing is lost | A write is lost |
+| --- | --- | --- |
+| A token of U at 150. U has no note, and nobody remembers it. B began at 300. | U wrote nothing that a trigger saw, and restarted. | U wrote at 150. A copy from before U was restored, and restarted at 300. |
+| The same, but U has a note with no record past 100, had no interlock, and B has recovered. | U wrote on to 300, and crashed. | A copy of U from 100 did. |
+| A feed showed a commit of A at 150, and A has no note. | It was a `COMMIT PREPARED`, which fires no trigger. | It was a plain write, and a copy from before A has taken its place. |
+| A replica loses its connection to A at 100, and within a second has 150 and no connection. A reader gets 150 in A's name. The notes have U from 100. | A ended at 100. U started, sent the rest and stopped, all between two probes. | The rest was A's last log. U is a copy from 100. |
+
+To refuse that last log instead would stop a quorum's reads after most crashes under load. A probe of the replica's notes could tell the two apart, and was not built.
+
 ## A fix that would be exact for writers
 
 This is a design, and was not built or timed. Each transaction that asks for a token raises a counter in a logged table, in a row for its run and backend, and the token carries the count.

@@ -37,17 +37,17 @@ There are new needless alarms: for a crash and a restart that no node saw with n
 ## Test
 `TestARestoreAndARestartThatNoNodeSawAreReported` was expected to fail, and passes. `TestARestoreBetweenTwoKnownRunsIsReported` and `TestADumpThatWasRestoredBeforeAnyNodeRanIsReported` fail without the fix. The other tests of `notes_test.go` hold that restarts give no alarm.
 
-## Still open
-The first and the last alarm are [U302](U302.md). The reader's is seed 31001175 in `TestSeedsOfOpenBugs`, which is expected to fail. It needs no lost node: it is enough that no replica is seen to run through the restart.
-Two histories give a token of run A at 150, and a database in which B began at 100. In one A restarted at 100, and a replica brought the node B's log. In the other A wrote 150, and a copy from 100 was restored.
-To tell them apart, a node must learn from the replica whose log it serves, before it answers. The replica's copy of the notes shows that only once B has written, and a fill can be ahead of any probe. That was not built.
-In 1,500 new seeds each it showed 3 times after an uneven crash and 4 times among restarts, besides those that the judge allows.
+## The reader's alarm
+Two histories gave a token of run A at 150, and a database in which B began at 100. In one A restarted at 100, and a replica brought the node B's log. In the other A wrote 150, and a copy from 100 was restored.
+Nodes guessed between them, and were wrong both ways. Keepers now rule the first out:
 
-The judge's `cannotBeShown` allows open bugs, this and U302, and not only proved limits. It is also wider than the manual: it does not ask whether a node remembered the run, and any node's loss around the read counts.
-`TestRestartsGiveNoAlarmEvenToTokensWithNoRecord` runs without it, and is expected to fail.
+1. A stream is validated only as far as the log is known to be the present run's: what the primary has shown, or what a replica has by a connection that the primary showed as its own.
+2. A replica's fill returns its receiver's process id. Under any other than that connection's, it waits until the log is known so far, and is dropped if another run answers.
+3. A reader's position is then judged as a writer's. `Named`, `Fed`, `Retract`, `broken` and `lacksWriter` are gone, and so is the rest of [H410](H410.md).
 
-The fix that we would build, untried:
+Two differences stay. A run that wrote no cached row has no note, so its readers are kept as far as a feed showed that (`Followed`). And a replica's bound may lie one byte into a record that a crash tore.
 
-1. A keeper validates a replica's stream only as far as that log is known to be the present run's: what the primary has shown, or what came by a connection that it has accounted for. A replica that is adrift already gives a quorum no proof.
-2. A replica's fill also returns its receiver's process id. If that is not the one accounted for, the fill waits for a probe of the primary.
-3. Every reader's position is then in its run's own log, and is judged as a writer's is. `Named`, `Fed`, `Retract` and that half of `cannotBeShown` go, and so does what is left of [H410](H410.md).
+The cost: a replica that the primary does not show by name, as in a cascade, has its commits wait for a probe of the primary. Beside a keeper of def741c, a read just after a restart can still get a needless `LOST`.
+
+The judge's `cannotBeShown` is gone. What it allows now is in the manual, [each with its two histories](../lost-limits.md#the-alarms-that-the-judge-allows).
+`TestReplicasBringNoLogOfARestartThatNoKeeperHasSeen` fails without either of the first two steps.

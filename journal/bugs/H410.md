@@ -14,10 +14,7 @@ The notes must leave room for such a successor. They do not after a recovery tha
 
 The first attempt counted every such commit as the run's own, unless a replica had run through the restart. That gave a false `LOST` in 8 of 200 seeds of plain restarts.
 
-If the restored server writes a cached row before it passes the token, and restarts, all unseen, the notes are those of two plain restarts. That is left with [K4](K4.md), and needs what [D208](D208.md) does.
-
-## Cost
-One more field for each run.
+That left a restored server which writes a cached row before it passes the token, and restarts, all unseen. [D208](D208.md)'s second fix closed it, and replaced all of the above.
 
 ## Test
-`TestAReadInARunsNameIsKeptOnlyIfTheNotesHaveAWriterForIt` fails without the fix.
+`TestAReadInARunsNameIsKeptOnlyAsFarAsThatRunsLog`. The last history used to be asserted as kept there.

@@ -17,7 +17,7 @@ type symptom struct {
 }
 
 var (
-	falseLoss  = symptom{check.ReadYourWrites, "was told that a write was lost, but none can have been$"}
+	falseLoss  = symptom{check.ReadYourWrites, "was told that a write was lost, but none can have been"}
 	silentLoss = symptom{check.ReadYourWrites, `though its session had v\d+ \([^)]*, lost\)$`}
 )
 
