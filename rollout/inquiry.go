@@ -68,10 +68,20 @@ func (q *inquiry[Answer]) join(ctx context.Context, earliest time.Time) *asking[
 }
 
 // overdue reports whether a question has been open for longer than a read will wait.
-func (q *inquiry[Answer]) overdue() bool {
+func (q *inquiry[Answer]) overdue() bool { return q.openFor(shortWait) }
+
+func (q *inquiry[Answer]) openFor(long time.Duration) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.last != nil && q.last.open() && time.Since(q.last.began) > shortWait
+	return q.last != nil && q.last.open() && time.Since(q.last.began) > long
+}
+
+// spare shortens a wait to half of the time that a read has left.
+func spare(ctx context.Context, wait time.Duration) time.Duration {
+	if deadline, limited := ctx.Deadline(); limited {
+		return min(wait, time.Until(deadline)/2)
+	}
+	return wait
 }
 
 func (a *asking[Answer]) open() bool {

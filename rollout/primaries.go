@@ -87,23 +87,6 @@ func (ps *primaries) await(ctx context.Context, parts []token.Part) error {
 	return nil
 }
 
-// orphans returns the parts that are not on the log which their shard's primary writes now.
-func (ps *primaries) orphans(ctx context.Context, parts []token.Part) (orphans []token.Part, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, bound)
-	defer cancel()
-	now := time.Now()
-	for _, part := range parts {
-		present, err := ps.shards[part.Shard].running.since(ctx, now)
-		if err != nil {
-			return nil, fmt.Errorf("ask the primary of shard %d whether it has what the session wrote or saw: %w", part.Shard, err)
-		}
-		if !part.Open() && !present.disowns(part) && !present.has(part) {
-			orphans = append(orphans, part)
-		}
-	}
-	return orphans, nil
-}
-
 // Freshet may not follow a replica's answer at once:
 //
 //  1. A commit reaches a replica that is no member, and the query shows it.

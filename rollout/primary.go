@@ -46,6 +46,7 @@ type primary struct {
 
 	running  inquiry[run]
 	runs     runs
+	nodes    nodes
 	securing inquiry[bool]
 	// noQuorum is its last word on that, which stands while it is down.
 	noQuorum atomic.Bool

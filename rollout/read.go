@@ -119,7 +119,6 @@ func (r read[Answer]) get(ctx context.Context, s *session, strict bool) (row fre
 }
 
 func (r read[Answer]) fallBack(ctx context.Context, s *session, failure error) (Answer, error) {
-	r.nodesRefused.Store(new(time.Now()))
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
 	nodes := r.settle(asking, r.key, r.primaries.own(ctx, s.held.Text))
@@ -142,11 +141,9 @@ func (r read[Answer]) serveFromQuery(ctx context.Context, s *session, parts []to
 
 // checkedQuery gives the query's outcome, and counts that, unless what the session wrote or saw may have been lost.
 func (r read[Answer]) checkedQuery(ctx context.Context, s *session, ahead bool, nodes *settling, count *atomic.Uint64) (answer Answer, err error) {
-	doubt := s.witnessed(ctx, r.key, func() error {
-		if answer, err = r.queryFor(ctx, s, ahead); err != nil {
-			return err
-		}
-		return s.confirm(ctx, r.key, nodes.left())
+	doubt := s.witnessed(ctx, r.key, func(strayReplicas bool) error {
+		answer, err = r.queryFor(ctx, s, ahead || strayReplicas)
+		return err
 	})
 	if err == nil && doubt != nil {
 		return r.fail(doubt)

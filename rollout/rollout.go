@@ -56,8 +56,6 @@ type Rollout struct {
 	shadow    *shadow
 	// served is a key that Freshet has lately answered.
 	served atomic.Pointer[string]
-	// These are when no node last answered a question about parts, and when one last refused to.
-	nodesGone, nodesRefused atomic.Pointer[time.Time]
 
 	fromQuery, fromFreshet, fellBack, failed atomic.Uint64
 }

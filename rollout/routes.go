@@ -3,28 +3,40 @@ package rollout
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
 )
 
 // routes say which keys a shard has, as its set-up knows them.
 type routes struct {
+	shard  keyspace.Shard
 	tables map[string]keyspace.Table
-	// owned has a 1 for each of its buckets.
+	// owned has a 1 for each of its buckets, and moves its claims on those that it has taken or released.
 	owned string
+	moves origin.Ownership
 	at    time.Time
 }
 
-const routesSQL = `SELECT buckets, freshet.owned_buckets()::text, (SELECT coalesce(json_agg(k), '[]')::text
-  FROM (SELECT prefix, kinds, route, method, function, bounds FROM freshet.keys) k) FROM freshet.shard`
+const routesSQL = `SELECT buckets, freshet.owned_buckets()::text,
+  (SELECT coalesce(json_agg(k), '[]')::text FROM (SELECT prefix, kinds, route, method, function, bounds FROM freshet.keys) k),
+  (SELECT coalesce(json_agg(c ORDER BY bucket), '[]')::text FROM (SELECT bucket, epoch, owned, owned AND digest = epoch AS seized,
+      CASE WHEN NOT owned OR digest & 4294967295 = epoch THEN (digest >> 32) & 4294967295 | 1 END AS rows
+    FROM freshet.ownership LEFT JOIN freshet.released USING (bucket) WHERE epoch > 1) c)
+FROM freshet.shard`
+
+func noRoutes(shard int) routes {
+	return routes{shard: keyspace.Shard(shard), tables: map[string]keyspace.Table{}, at: time.Now()}
+}
 
 func (p *primary) askRoutes(ctx context.Context) (routes, error) {
-	rs, buckets, text := routes{tables: map[string]keyspace.Table{}, at: time.Now()}, 0, "[]"
-	if err := p.ask(ctx, routesSQL, &buckets, &rs.owned, &text); err != nil {
+	rs, buckets, text, claims := noRoutes(p.shard), 0, "[]", "[]"
+	if err := p.ask(ctx, routesSQL, &buckets, &rs.owned, &text, &claims); err != nil {
 		return rs, err
 	}
 	var tables []struct {
@@ -33,7 +45,7 @@ func (p *primary) askRoutes(ctx context.Context) (routes, error) {
 		Route            int
 		Method           keyspace.Method
 	}
-	err := json.Unmarshal([]byte(text), &tables)
+	err := errors.Join(json.Unmarshal([]byte(text), &tables), json.Unmarshal([]byte(claims), &rs.moves.Claims))
 	for _, t := range tables {
 		table := keyspace.Table{Name: t.Prefix, RouteColumn: t.Route - 1, Routing: keyspace.Routing{By: t.Method, Buckets: buckets, Function: t.Function, Bounds: t.Bounds}}
 		for _, kind := range t.Kinds {
@@ -53,52 +65,84 @@ func keyTypeOf(kind string) keyspace.KeyType {
 	return keyspace.Text
 }
 
-// place reports whether a key is of a cached table, and if so whether this shard has it.
-func (rs routes) place(shard int, key string) (cached, here bool) {
+// place is what a shard knows of a key.
+type place struct {
+	cached, here bool
+	// claim is zero if the shard has never had the key's bucket.
+	claim origin.Claim
+}
+
+func (rs routes) place(key string) place {
 	name, _ := keyspace.TableName(key)
 	table, cached := rs.tables[name]
 	switch {
 	case !cached:
-		return false, false
+		return place{}
 	case table.Routing.By == keyspace.Whole:
-		return true, slices.Contains(table.Routing.Bounds, strconv.Itoa(shard))
-	case rs.owned != "" && !strings.Contains(rs.owned, "0"):
-		return true, true // Its tables need not fit the routing.
-	case table.RouteColumn < 0 || table.RouteColumn >= len(table.Key):
-		return false, false
+		return place{cached: true, here: slices.Contains(table.Routing.Bounds, strconv.Itoa(int(rs.shard)))}
+	case table.RouteColumn >= 0 && table.RouteColumn < len(table.Key):
+		if bucket, err := table.Bucket(key); err == nil {
+			return rs.placeOf(bucket)
+		}
 	}
-	bucket, err := table.Bucket(key)
-	return err == nil, err == nil && int(bucket) < len(rs.owned) && rs.owned[bucket] == '1'
+	// The tables of a shard with every bucket need not fit the routing.
+	alone := rs.owned != "" && !strings.Contains(rs.owned, "0")
+	return place{cached: alone, here: alone}
 }
 
-// owner returns the primary of a key's shard, or nil if none that answers has the key. It also reports whether nodes may serve the key at all.
-func (ps *primaries) owner(ctx context.Context, key string) (_ *primary, cached bool) {
-	if p, _ := ps.lastOwner(key); p != nil {
-		return p, true
+func (rs routes) placeOf(bucket keyspace.Bucket) place {
+	claim, moved := rs.moves.Claim(bucket)
+	if !moved && int(bucket) < len(rs.owned) && rs.owned[bucket] == '1' {
+		claim = origin.Claim{Bucket: bucket, Epoch: origin.FirstEpoch, Owned: true}
 	}
-	ctx, cancel := context.WithTimeout(ctx, shortWait)
+	return place{cached: true, here: claim.Owned, claim: claim}
+}
+
+// owner returns the primary of a key's shard, or nil unless just one has the key. It also reports whether nodes may serve the key at all.
+// All are asked now and then, since a shard does not hear that another has seized its buckets.
+func (ps *primaries) owner(ctx context.Context, key string) (_ *primary, cached bool) {
+	ps.refresh(ctx, bound, shortWait)
+	if p, cached := ps.lastOwner(key); !cached || p != nil && !p.running.failed.Load() {
+		return p, cached
+	}
+	ps.refresh(ctx, 0, bound)
+	return ps.lastOwner(key)
+}
+
+// refresh asks the primaries whose last answer is over some age. Without a new one, that stands.
+func (ps *primaries) refresh(ctx context.Context, age, wait time.Duration) {
+	lately := time.Now().Add(-age)
+	ctx, cancel := context.WithTimeout(ctx, spare(ctx, wait))
 	defer cancel()
-	lately := time.Now().Add(-bound)
 	for _, p := range ps.shards {
 		p.running.join(ctx, lately)
 	}
 	for _, p := range ps.shards {
-		if !p.running.overdue() {
-			_, _ = p.running.since(ctx, lately) // Without an answer, the last one stands.
+		if p.runs.last().at.Before(lately) && !p.running.openFor(wait) && !p.running.failed.Load() {
+			_, _ = p.running.since(ctx, lately)
 		}
 	}
-	return ps.lastOwner(key)
 }
 
+// lastOwner prefers a primary that answers to one that has fallen silent.
 func (ps *primaries) lastOwner(key string) (_ *primary, cached bool) {
+	var heard, silent []*primary
 	answered := false
 	for _, p := range ps.shards {
 		rs := p.runs.last().routes
-		known, here := rs.place(p.shard, key)
-		if here {
-			return p, true
+		place := rs.place(key)
+		if place.here && p.running.failed.Load() {
+			silent = append(silent, p)
+		} else if place.here {
+			heard = append(heard, p)
 		}
-		answered, cached = answered || rs.tables != nil, cached || known
+		answered, cached = answered || rs.tables != nil, cached || place.cached
+	}
+	if len(heard) == 0 {
+		heard = silent
+	}
+	if len(heard) == 1 {
+		return heard[0], true
 	}
 	return nil, cached || !answered
 }

@@ -1,7 +1,11 @@
 package rollout
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -21,50 +25,73 @@ type run struct {
 	routes      routes
 	end         wal.Position
 	flushed     wal.LSN
-	// Since is when this process first had such an answer.
-	at, since time.Time
-
-	// contents changes when a dump is restored over the database or a cached table. The log from knownFrom on is of these contents.
-	// Replaced says that this process had known others.
-	contents  int64
-	knownFrom wal.LSN
-	replaced  bool
+	// It answered by at, and was a primary by began.
+	at, began time.Time
+	past
+	hasHistory bool
 }
 
-const runSQL = `SELECT id, coalesce(badge, 0), (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint,
+const (
+	runSQL = `SELECT id, coalesce(badge, 0), (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint,
   ('x' || pg_walfile_name('0/1'))::bit(32)::bigint, (pg_current_wal_insert_lsn() - '0/0')::bigint, (pg_current_wal_flush_lsn() - '0/0')::bigint,
-  epoch, coalesce(freshet.database_id(), 0)::bigint, 'freshet.badge'::regclass::oid::bigint + (SELECT coalesce(sum(c.oid::bigint), 0)::bigint
-    FROM freshet.tables t JOIN pg_namespace n ON nspname = t.schema, LATERAL (SELECT oid FROM pg_class WHERE relname = t.name AND relnamespace = n.oid OFFSET 0) c)
+  epoch, coalesce(freshet.database_id(), 0)::bigint, to_regproc('freshet.history') IS NOT NULL, %s::text
 FROM freshet.shard LEFT JOIN freshet.badge b ON b.shard = id`
 
-func (p *primary) askRun(ctx context.Context) (_ run, err error) {
-	var shard, badge, booted, timeline, end, flushed, epoch, database, contents int64
-	if err := p.ask(ctx, runSQL, &shard, &badge, &booted, &timeline, &end, &flushed, &epoch, &database, &contents); err != nil {
-		return run{}, err
-	}
-	if int(shard) != p.shard {
-		return run{}, errMisplaced
-	}
+	noHistorySQL = `json_build_object('Recovered', pg_last_wal_replay_lsn() IS NOT NULL,
+  'Age', CASE WHEN pg_last_wal_replay_lsn() IS NULL THEN (extract(epoch FROM now() - pg_postmaster_start_time()) * 1e9)::bigint END)`
+)
+
+// askRun takes a database with no set-up for one that has no key, and vouches for nothing.
+func (p *primary) askRun(ctx context.Context) (run, error) {
 	last := p.runs.last()
-	now := run{
-		badge: keyspace.Badge(badge), incarnation: token.IncarnationOf(origin.ServerTime(booted)), database: token.Database(database),
-		epoch: keyspace.Epoch(epoch), routes: last.routes,
-		end: wal.Position{Timeline: wal.Timeline(timeline), LSN: wal.LSN(max(end, flushed))}, flushed: wal.LSN(flushed), at: time.Now(),
-		contents: contents, knownFrom: min(last.knownFrom, wal.LSN(flushed)), replaced: last.replaced,
+	now, err := p.describe(ctx, last.hasHistory)
+	if now.hasHistory != last.hasHistory && (err == nil || notSetUp(err)) {
+		now, err = p.describe(ctx, now.hasHistory)
 	}
-	if now.contents != last.contents || now.database != last.database {
-		now.knownFrom, now.replaced = now.flushed, !last.at.IsZero()
+	if now.incarnation == last.incarnation && now.end.Timeline == last.end.Timeline && last.began.Before(now.began) {
+		now.began = last.began
 	}
-	if now.since = now.at; now.continues(last) {
-		now.since = last.since
+	if now.routes = last.routes; err == nil && (!now.continues(last) || time.Since(now.routes.at) > spread) {
+		now.routes, err = p.askRoutes(ctx)
 	}
-	if !now.continues(last) || time.Since(now.routes.at) > spread {
-		if now.routes, err = p.askRoutes(ctx); err != nil {
-			return run{}, err
-		}
+	if notSetUp(err) {
+		now = run{at: time.Now(), routes: noRoutes(p.shard)}
+	} else if err != nil {
+		return run{}, err
 	}
 	p.runs.add(now)
 	return now, nil
+}
+
+// describe gives all of a run but its routes.
+func (p *primary) describe(ctx context.Context, withHistory bool) (run, error) {
+	var (
+		shard, badge, booted, timeline, end, flushed, epoch, database int64
+		hasHistory                                                    bool
+	)
+	source, text := noHistorySQL, "{}"
+	if withHistory {
+		source = "freshet.history()"
+	}
+	switch err := p.ask(ctx, fmt.Sprintf(runSQL, source), &shard, &badge, &booted, &timeline, &end, &flushed, &epoch, &database, &hasHistory, &text); {
+	case err != nil:
+		return run{}, err
+	case int(shard) != p.shard:
+		return run{}, errMisplaced
+	}
+	now := run{
+		badge: keyspace.Badge(badge), incarnation: token.IncarnationOf(origin.ServerTime(booted)), database: token.Database(database), epoch: keyspace.Epoch(epoch),
+		end: wal.Position{Timeline: wal.Timeline(timeline), LSN: wal.LSN(max(end, flushed))}, flushed: wal.LSN(flushed), at: time.Now(), hasHistory: hasHistory,
+	}
+	err := json.Unmarshal([]byte(text), &now.past)
+	now.began = now.at.Add(-max(now.Age, 0))
+	return now, err
+}
+
+func notSetUp(err error) bool {
+	const undefinedTable, undefinedFunction, undefinedSchema = "42P01", "42883", "3F000"
+	var coded interface{ SQLState() string }
+	return errors.As(err, &coded) && slices.Contains([]string{undefinedTable, undefinedFunction, undefinedSchema}, coded.SQLState())
 }
 
 // present asks the primary now. It waits only briefly for one that has fallen silent.
@@ -75,29 +102,32 @@ func (p *primary) present(ctx context.Context) (run, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	return p.running.since(ctx, time.Now())
+	now, err := p.running.since(ctx, time.Now())
+	if err != nil {
+		return now, fmt.Errorf("ask the primary of shard %d what it has: %w", p.shard, err)
+	}
+	return now, nil
 }
 
 // continues reports whether nothing but writes has happened since an earlier answer.
 func (r run) continues(earlier run) bool {
-	return r.incarnation == earlier.incarnation && r.end.Timeline == earlier.end.Timeline && r.knownFrom == earlier.knownFrom && r.epoch == earlier.epoch
+	sameLog := r.incarnation == earlier.incarnation && r.end.Timeline == earlier.end.Timeline && r.database == earlier.database
+	return sameLog && r.epoch == earlier.epoch && r.floor() == earlier.floor() && r.contents() == earlier.contents()
 }
 
 // witness returns a part for all that is acknowledged so far.
-func (r run) witness(shard keyspace.Shard) token.Part {
-	return token.Part{
-		Shard: shard, Badge: r.badge, Epoch: r.epoch, Incarnation: r.incarnation, Database: r.database,
+func (r run) witness() token.Part {
+	part := token.Part{
+		Shard: r.routes.shard, Badge: r.badge, Epoch: r.epoch, Incarnation: r.incarnation, Database: r.database,
 		Position: wal.Position{Timeline: r.end.Timeline, LSN: r.flushed},
 	}
-}
-
-// has reports whether a part lies on this very log. One that does not may yet have survived a restart or a failover.
-func (r run) has(part token.Part) bool { return part.Incarnation == r.incarnation && r.mayHave(part) }
-
-// mayHave is has, but for restarts.
-func (r run) mayHave(part token.Part) bool {
-	at := part.Position
-	return !r.disowns(part) && at.Timeline == r.end.Timeline && at.LSN <= r.end.LSN && (!r.replaced || at.LSN >= r.knownFrom)
+	if r.hasHistory { // Nodes that are older than that set-up would take this for another database.
+		part.Database = cmp.Or(r.database, token.Unnamed)
+	}
+	if floor := r.floor(); floor != wal.Never {
+		part.Position.LSN = max(r.flushed, floor) // This very question may have made the note.
+	}
+	return part
 }
 
 // disowns reports whether a part is of another store.

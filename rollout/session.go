@@ -3,7 +3,6 @@ package rollout
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -138,53 +137,4 @@ func among(parts []token.Part, part token.Part) bool {
 	return slices.ContainsFunc(parts, func(p token.Part) bool {
 		return p.Shard == part.Shard && p.Badge == part.Badge && p.Incarnation == part.Incarnation && p.Position == part.Position && p.Queried() == part.Queried()
 	})
-}
-
-var errChanged = errors.New("a primary has restarted or changed, and no node says what it kept")
-
-func unjudged(shard keyspace.Shard) error {
-	return fmt.Errorf("rollout: %w: shard %d: %w", freshet.ErrWriteLost, shard, errChanged)
-}
-
-// givesUp reports whether a session goes on without the nodes' verdict on a shard's earlier run. At 0 they may never give one.
-func (s *session) givesUp(err error, shard keyspace.Shard) bool {
-	overdue := freshet.Retryable(err) && time.Since(s.primaries.shards[shard].runs.last().since) > spread
-	return s.share.now() < Ready && (nodesAreGone(err) || overdue)
-}
-
-// withWitnesses adds the session's witnesses of the same runs to some parts, so that one report covers all.
-func (s *session) withWitnesses(parts []token.Part) []token.Part {
-	all, _ := token.Parse(nil, []byte(s.held.Text)) // A session's own token is well formed.
-	return slices.Concat(parts, slices.DeleteFunc(all, func(part token.Part) bool {
-		return !part.Queried() || !slices.ContainsFunc(parts, func(p token.Part) bool { return p.Shard == part.Shard && p.Incarnation == part.Incarnation })
-	}))
-}
-
-func nodesAreGone(err error) bool {
-	return errors.Is(err, freshet.ErrUnavailable) || errors.Is(err, freshet.ErrClosed)
-}
-
-// confirm is called after a query, and fails unless what the session wrote or saw has outlasted that.
-// A primary can vouch only for its own run. What became of an earlier one is for the nodes to say.
-func (s *session) confirm(ctx context.Context, key string, parts []token.Part) error {
-	orphans, unanswered := s.primaries.orphans(ctx, parts)
-	if len(orphans) == 0 && unanswered == nil {
-		if !s.calledLost(ctx, key, parts) {
-			return nil
-		}
-		orphans = parts
-	}
-	// The nodes may now drop a part that a replica still lacks.
-	s.note(token.FromPrimary)
-	_, err := s.reader.GetStrict(ctx, key)
-	switch {
-	case err == nil || errors.Is(err, freshet.ErrWriteLost):
-		return err
-	case errors.Is(err, freshet.ErrInvalid):
-		return nil // Nodes promise nothing of this key. The parts stay, for the read of another.
-	case unanswered == nil && s.givesUp(err, orphans[0].Shard):
-		s.tokens.Forget(s.held, s.without(s.withWitnesses(orphans)))
-		return unjudged(orphans[0].Shard)
-	}
-	return fmt.Errorf("rollout: %w: %w: %w", freshet.ErrRefused, cmp.Or(unanswered, errChanged), err)
 }

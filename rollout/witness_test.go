@@ -2,14 +2,12 @@ package rollout
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/freshettest"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -37,10 +35,10 @@ func TestAgeAloneTakesNoWitnessOutOfAToken(t *testing.T) {
 		now.at = time.Now().Add(-age)
 		p.runs.add(now)
 	}
-	if r.outlasted(t.Context(), "trips:1", now.witness(0)) {
+	if r.outlasted(t.Context(), "trips:1", now.witness()) {
 		t.Error("it left before the nodes had settled it")
 	}
-	if p.settled.Store(&now); !r.outlasted(t.Context(), "trips:1", now.witness(0)) {
+	if p.settled.Store(&now); !r.outlasted(t.Context(), "trips:1", now.witness()) {
 		t.Error("it stays although they have")
 	}
 }
@@ -53,17 +51,15 @@ func TestAtZeroASessionDoesNotWaitForEverForNodesThatRefuse(t *testing.T) {
 		want  bool
 	}{{0, -time.Hour, false}, {0, time.Hour, true}, {Ready, time.Hour, false}} {
 		s.share.set(c.share)
-		s.primaries.shards[0].runs.add(run{since: time.Now().Add(-c.age)})
-		if s.givesUp(freshet.ErrRefused, 0) != c.want {
+		if s.givesUp(freshet.ErrRefused, run{began: time.Now().Add(-c.age)}) != c.want {
 			t.Errorf("%+v", c)
 		}
 	}
 }
 
 func TestAWitnessIsKnownAsOneThoughItsDatabaseHasNoName(t *testing.T) {
-	var broken error
-	if part := (run{incarnation: token.IncarnationOf(1), end: wal.Position{Timeline: 1}}).witness(0); !part.Queried() {
-		broken = errors.New("it counts as a read from Freshet")
+	part := run{incarnation: token.IncarnationOf(1), end: wal.Position{Timeline: 1}, hasHistory: true}.witness()
+	if parsed, _ := token.Parse(nil, token.Append(nil, []token.Part{part})); !parsed[0].Queried() || parsed[0].NamesDatabase() {
+		t.Errorf("%+v counts as a read from Freshet, or as another database's", parsed)
 	}
-	knownbug.Expect(t, "Y411", broken)
 }

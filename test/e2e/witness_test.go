@@ -13,7 +13,6 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/freshettest"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/model/token"
@@ -223,8 +222,16 @@ func TestASessionThatSawALostWriteOnAReplicaAfterTheFailoverIsTold(t *testing.T)
 
 	app, ctx := applicationOn(t, successor), freshet.WithSession(t.Context(), c.client.NewSession())
 	reads := app.process(t, c.client, rollout.Options{Share: rollout.Ready})
-	got := versions(ctx, t, 1, reads, applicationOn(t, ahead)) + " " + versions(ctx, t, 1, reads, app)
-	knownbug.Expect(t, "Y406", knownbug.ByChance(complain(got != "2 1", "the session got the older row with no error")))
+	servers := map[bool]application{true: app, false: applicationOn(t, ahead)}
+	var first *busyTrip
+	eventually(t, func() (err error) {
+		first, err = rollout.Get(ctx, reads, "trips:1:1", func(ctx context.Context) (*busyTrip, error) {
+			return servers[rollout.NeedsPrimary(ctx)].row(busyRow)(ctx)
+		})
+		return err
+	})
+	got := fmt.Sprint(first.Rev, " ", versions(ctx, t, 1, reads, app))
+	check(t, complain(got != "2 1", "the session got the older row with no error"))
 }
 
 func TestAQueryOfARunThatWroteNothingIsNotLostAtARestart(t *testing.T) {
@@ -240,5 +247,5 @@ func TestAQueryOfARunThatWroteNothingIsNotLostAtARestart(t *testing.T) {
 		app := applicationOn(t, s.Primary())
 		got = versions(ctx, t, 1, app.process(t, c.client, rollout.Options{Share: rollout.Ready}), app)
 	}
-	knownbug.Expect(t, "Y409", knownbug.ByChance(complain(got == "1", "the reader got %s", got)))
+	check(t, complain(got == "1", "the reader got %s", got))
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/freshet/freshet"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/rollout"
 )
 
@@ -43,7 +42,7 @@ func TestAtZeroCachingAnotherTableWithNoNodeIsNoLoss(t *testing.T) {
 	c.tables += ", wallets"
 	c.setUp(c.shards[0])
 	got := both() + ", then " + both()
-	knownbug.Expect(t, "X403", knownbug.ByChance(complain(got == "2 2, then 2 2", "the writer and the reader got %s", got)))
+	check(t, complain(got == "2 2, then 2 2", "the writer and the reader got %s", got))
 }
 
 func TestAtZeroNodesThatRefuseDoNotSpendAWritersDeadline(t *testing.T) {
@@ -73,7 +72,7 @@ func TestAtZeroNodesThatRefuseDoNotSpendAWritersDeadline(t *testing.T) {
 		}
 	}
 	// A busy machine alone can make a few miss their deadline.
-	knownbug.Expect(t, "X402", knownbug.ByChance(complain(len(failures) <= requests/2, "%d of %d requests failed: %v", len(failures), requests, failures)))
+	check(t, complain(len(failures) <= requests/2, "%d of %d requests failed: %v", len(failures), requests, failures))
 }
 
 func TestAtZeroBriefRefusalsLongAfterARestartAreNoLoss(t *testing.T) {
@@ -93,5 +92,5 @@ func TestAtZeroBriefRefusalsLongAfterARestartAreNoLoss(t *testing.T) {
 	c.refuseOnlyShard()
 	_, err := rollout.Get(writer, reads, "trips:1:1", app.row(busyRow))
 	took := time.Since(began)
-	knownbug.Expect(t, "X404", knownbug.ByChance(complain(!errors.Is(err, freshet.ErrWriteLost) || took >= promised, "after %s of refusals the writer got %v", took, err)))
+	check(t, complain(!errors.Is(err, freshet.ErrWriteLost) || took >= promised, "after %s of refusals the writer got %v", took, err))
 }

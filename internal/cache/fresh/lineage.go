@@ -361,7 +361,7 @@ func (g *Lineage) find(part *token.Part) (found *run) {
 
 // inDatabase reports whether a part is of the run's database. Its position has to tell if it names none.
 func (r *run) inDatabase(part *token.Part) bool {
-	if part.Database != 0 {
+	if part.NamesDatabase() {
 		return part.Database == token.DatabaseOf(r.History.System)
 	}
 	return part.Position.LSN >= r.since

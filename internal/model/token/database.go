@@ -15,3 +15,9 @@ const (
 
 // DatabaseOf names a database system. The SQL function freshet.token does the same.
 func DatabaseOf(system wal.SystemID) Database { return leastDatabase + Database(system%databases) }
+
+// Unnamed marks a queried part whose set-up may not read the database's identifier.
+const Unnamed Database = leastDatabase
+
+// NamesDatabase reports whether a part says in which database it was made.
+func (p *Part) NamesDatabase() bool { return p.Database != 0 && (p.Exact || p.Database != Unnamed) }

@@ -44,7 +44,7 @@ var files embed.FS
 var parts = []string{
 	"preflight", "trust", "records", "intruders", "duplicates", "callers", "former", "naming", "identity", "address", "admission", "runs", "disk", "view", "lookups", "shard", "hash", "owner", "route", "buckets",
 	"mending", "snapshot", "bar", "triggers", "fitness", "code", "lift", "confine", "restores", "events",
-	"keys", "reads", "partitions", "publication", "durability", "confirmations", "rest", "promotion", "guard", "token", "move", "grants", "finish",
+	"keys", "reads", "partitions", "publication", "durability", "confirmations", "rest", "promotion", "history", "guard", "token", "move", "grants", "finish",
 }
 
 func part(name string) string {

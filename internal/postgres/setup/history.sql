@@ -1,0 +1,36 @@
+-- What a primary can say of its own past, so that package rollout needs no node to know that a token is kept.
+--
+-- A session's token is about to name this run, which may never write. So the run is noted now, unless it may not be.
+CREATE OR REPLACE FUNCTION freshet.history() RETURNS json
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  began    timestamptz := pg_postmaster_start_time();
+  restored bigint := freshet.table_restored();
+  fork     text[];
+BEGIN
+  IF pg_sequence_last_value('freshet.noted') IS DISTINCT FROM freshet.run_key() AND pg_current_xact_id_if_assigned() IS NULL AND freshet.may_note_reach() THEN
+    BEGIN
+      PERFORM set_config('synchronous_commit', 'local', true), freshet.note_run();
+    EXCEPTION WHEN OTHERS THEN
+      NULL; -- It has found itself to be a copy, which may still be read.
+    END;
+  END IF;
+  IF pg_last_wal_replay_lsn() IS NOT NULL THEN
+    began := greatest(began, freshet.promoted_by());
+  END IF;
+  IF freshet.wal_timeline() > 1 AND has_function_privilege('pg_read_binary_file(text, boolean)', 'EXECUTE') THEN
+    fork := regexp_match(encode(pg_read_binary_file(format('pg_wal/%s.history', left(pg_walfile_name('0/1'), 8)), true), 'escape'),
+      '([0-9]+)[[:space:]]([0-9A-F]+/[0-9A-F]+)[[:space:]]no recovery target specified[[:space:]]*$');
+  END IF;
+  -- With no event trigger, the restore of a table has no position until the table is published again.
+  IF NOT freshet.follows_ddl() AND EXISTS (
+      SELECT FROM (SELECT relation FROM freshet.keys JOIN pg_trigger ON tgrelid = relation AND tgname = 'freshet_insert'
+        EXCEPT SELECT prrelid FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid WHERE pubname = 'freshet' OFFSET 0) unlisted
+      WHERE freshet.unpublishable(relation) IS NULL) THEN
+    restored := -1;
+  END IF;
+  RETURN json_build_object('Notes', freshet.runs(), 'Restored', greatest(restored, 0), 'Restoring', restored < 0, 'Quorum', freshet.compiled()->'quorum',
+    'Promotion', json_build_object('Timeline', fork[1]::bigint, 'LSN', fork[2]::pg_lsn - '0/0'),
+    'Recovered', pg_last_wal_replay_lsn() IS NOT NULL, 'Age', (extract(epoch FROM clock_timestamp() - began) * 1e9)::bigint);
+END
+$$;

@@ -1,0 +1,112 @@
+package rollout
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// A primary vouches for a part by what it shows now, so every process gets the same answer. It never calls one lost: see verdict.go.
+
+// past is the answer of freshet.history(). A set-up from before that function gives only Recovered and Age.
+type past struct {
+	Notes []origin.Note
+	// Restored is where a table was last restored from a dump. Restoring says that one has been since, at no known position.
+	Restored  wal.LSN
+	Restoring bool
+	Quorum    bool
+	// Promotion is where the last timeline was left, if that is known to have been at the end of a replica's log.
+	Promotion wal.Position
+	// Recovered says that the run began with a recovery, or as a replica. Age is the least time for which it has been a primary.
+	Recovered bool
+	Age       time.Duration
+}
+
+// lastNote returns the place of a run's last note, or -1.
+func (h past) lastNote(name token.Incarnation) int {
+	for i, note := range slices.Backward(h.Notes) {
+		if token.IncarnationOf(note.Booted) == name {
+			return i
+		}
+	}
+	return -1
+}
+
+// floor returns where the writes begin that no dump has replaced.
+func (h past) floor() wal.LSN {
+	if h.Restoring {
+		return wal.Never
+	}
+	for i, note := range slices.Backward(h.Notes) {
+		switch {
+		case i == 0 || !h.Notes[i-1].Replaced:
+		case note.Made:
+			return max(h.Restored, note.Began)
+		default:
+			return wal.Never
+		}
+	}
+	return h.Restored
+}
+
+// holdsOnlyADump reports whether no cached table has been written since a dump was restored. A query then shows no recent write.
+func (h past) holdsOnlyADump() bool {
+	last := len(h.Notes) - 1
+	return last > 0 && h.Notes[last-1].Replaced && !h.Notes[last].Made && h.Notes[last].GuardedFrom < math.MaxInt64
+}
+
+// contents tells one restored dump from the next.
+func (h past) contents() uint32 {
+	if len(h.Notes) == 0 {
+		return 0
+	}
+	return h.Notes[len(h.Notes)-1].Contents
+}
+
+// has reports whether a part lies on this very run's log, and no dump has replaced its rows.
+func (r run) has(part token.Part) bool { return part.Incarnation == r.incarnation && r.spans(part) }
+
+func (r run) spans(part token.Part) bool {
+	at := part.Place()
+	return !r.disowns(part) && r.sameDatabase(part) && at.Timeline == r.end.Timeline && r.floor() <= at.LSN && at.LSN <= r.end.LSN
+}
+
+func (r run) sameDatabase(part token.Part) bool {
+	return !part.NamesDatabase() || part.Database == r.database
+}
+
+// keeps is has, and also holds for what the notes show to have survived of earlier runs.
+func (r run) keeps(part token.Part) bool {
+	if len(r.Notes) == 0 && part.Queried() {
+		return r.spans(part) // Otherwise each restart would be a doubt for every session.
+	}
+	i, at := r.lastNote(part.Incarnation), part.Place()
+	if i < 0 || i == len(r.Notes)-1 {
+		return r.has(part)
+	}
+	note, next := r.Notes[i], r.Notes[i+1]
+	switch {
+	case note.Replaced, at.LSN < r.floor(), !note.Upgraded && !r.sameDatabase(part):
+		return false
+	case part.Asks() <= note.Reach:
+		return at.LSN <= next.Began
+	case part.Recorded(), next.Interlude != 0, next.Recovered && at.LSN < note.GuardedFrom:
+		return false
+	case note.Upgraded, at.Timeline == r.end.Timeline:
+		return at.LSN <= next.Began
+	}
+	// A part lies a little past what it stands for, and a failover under a quorum loses nothing that was acknowledged.
+	fork := r.Promotion
+	return at.Timeline == fork.Timeline && (at.LSN <= fork.LSN || r.Quorum) && min(at.LSN, fork.LSN) <= next.Began
+}
+
+// mayTrailReplicas reports whether a replica can still be in use that has an earlier run's log, and rows that this one lacks.
+// Such a replica follows no more, so in time it passes the lag that the application allows.
+func (r run) mayTrailReplicas(lag time.Duration) bool {
+	succeeds := r.Recovered || len(r.Notes) > 0 && token.IncarnationOf(r.Notes[0].Booted) != r.incarnation
+	return succeeds && time.Since(r.began) <= lag
+}

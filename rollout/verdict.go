@@ -1,0 +1,166 @@
+package rollout
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/token"
+)
+
+// A query's answer stands only if all that the session wrote or saw of its key has survived.
+//
+//  1. The primaries vouch for what they can. That needs no node, though one that answers promptly may know better.
+//  2. The rest is in doubt, and needs the nodes' verdict.
+//  3. With no verdict the read is refused. At a share of 0 there may never be one, so there a doubt counts as a loss.
+
+// standing is what the primaries can say of a part, for a read of one key.
+type standing uint8
+
+const (
+	unrelated standing = iota
+	vouched
+	doubted
+)
+
+var errDoubted = errors.New("a restart, a failover, a restore or a seizure may have undone what the session wrote or saw, and no node says whether it did")
+
+// standing is given a new answer of the key's primary.
+func (ps *primaries) standing(ctx context.Context, part token.Part, key string, owner run) standing {
+	claim := owner.routes.place(key).claim
+	if part.Open() {
+		return unrelated
+	} else if int(part.Shard) >= len(ps.shards) {
+		return ofStranger(claim)
+	}
+	p := ps.shards[part.Shard]
+	switch {
+	case part.Shard != owner.routes.shard:
+	case owner.disowns(part):
+		return ofStranger(claim)
+	case owner.keeps(part):
+		return vouched
+	default:
+		return doubted
+	}
+	// What a shard has once said of a move stays true.
+	if known := p.runs.last().handedOver(part, key, claim); known != doubted {
+		return known
+	}
+	present, err := p.present(ctx)
+	if err != nil {
+		return doubted
+	}
+	return present.handedOver(part, key, claim)
+}
+
+// ofStranger is the standing of a part that is of another store, or of a shard that is gone.
+func ofStranger(claim origin.Claim) standing {
+	if claim.Seized {
+		return doubted
+	}
+	return unrelated
+}
+
+// handedOver is the standing of one of this shard's parts, for a key that another shard has by some claim.
+func (r run) handedOver(part token.Part, key string, taken origin.Claim) standing {
+	own := r.routes.place(key).claim
+	had := own.Epoch != 0
+	switch {
+	case r.disowns(part):
+		return ofStranger(taken)
+	case !had && taken.Epoch <= origin.FirstEpoch:
+		return unrelated
+	case !r.keeps(part), part.Epoch > r.epoch, own.Owned:
+		return doubted
+	case own.Epoch <= part.Epoch:
+		return unrelated
+	case taken.Seized, taken.Epoch != own.Epoch+1, taken.Rows != 0 && own.Rows != 0 && taken.Rows != own.Rows:
+		return doubted
+	}
+	return vouched
+}
+
+// judge fails unless some parts have survived, as far as they bear on a key of a primary that has just answered.
+func (s *session) judge(ctx context.Context, key string, parts []token.Part, owner run) error {
+	var related []token.Part
+	worst := unrelated
+	for _, part := range parts {
+		// To ask about these too would send Freshet every read, at any share.
+		if part.Queried() && part.Shard == owner.routes.shard && owner.has(part) {
+			continue
+		}
+		if standing := s.primaries.standing(ctx, part, key, owner); standing != unrelated {
+			related, worst = append(related, part), max(worst, standing)
+		}
+	}
+	return s.decide(ctx, key, related, worst, owner)
+}
+
+// judgeUnplaced is judge for a key that no set-up is known to have. Any shard may have its row.
+func (s *session) judgeUnplaced(ctx context.Context, key string, parts []token.Part) error {
+	for _, p := range s.primaries.shards {
+		isSetUp := p.runs.last().incarnation != 0
+		own := slices.DeleteFunc(slices.Clone(parts), func(part token.Part) bool { return int(part.Shard) != p.shard || part.Open() })
+		if !slices.ContainsFunc(own, func(part token.Part) bool { return !part.Queried() || !isSetUp }) {
+			continue
+		}
+		present, err := p.present(ctx)
+		if err != nil {
+			return s.witnessByNodes(ctx, key, parts, err)
+		}
+		own, worst := slices.DeleteFunc(own, present.disowns), vouched
+		if slices.ContainsFunc(own, func(part token.Part) bool { return !present.keeps(part) }) {
+			worst = doubted
+		}
+		if err := s.decide(ctx, key, own, worst, present); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) decide(ctx context.Context, key string, parts []token.Part, worst standing, present run) error {
+	if len(parts) == 0 {
+		return nil
+	}
+	kept, err := s.primaries.shards[present.routes.shard].nodes.ask(ctx, worst == doubted, func(ctx context.Context) ([]token.Part, error) {
+		return s.probe(ctx, key, parts)
+	})
+	switch {
+	case errors.Is(err, freshet.ErrWriteLost):
+		return s.report(err, parts, kept)
+	case err == nil, worst == vouched, errors.Is(err, freshet.ErrInvalid): // Nodes promise nothing of a key that they do not serve.
+		return nil
+	case s.givesUp(err, present):
+		kept = slices.DeleteFunc(slices.Clone(parts), func(part token.Part) bool { return part.Shard != present.routes.shard || !present.keeps(part) })
+		return s.report(fmt.Errorf("rollout: %w: %w", freshet.ErrWriteLost, errDoubted), parts, kept)
+	}
+	return fmt.Errorf("rollout: %w: %w: %w", freshet.ErrRefused, errDoubted, err)
+}
+
+// givesUp reports whether a doubt counts as a loss. Nodes refuse for a moment after any restart or failover, so a young primary's are waited for.
+func (s *session) givesUp(err error, present run) bool {
+	return s.share.now() < Ready && (nodesAreGone(err) || freshet.Retryable(err) && time.Since(present.began) > spread)
+}
+
+func nodesAreGone(err error) bool {
+	return errors.Is(err, freshet.ErrUnavailable) || errors.Is(err, freshet.ErrClosed)
+}
+
+// report returns a loss among some parts, and leaves the token with those that are kept.
+func (s *session) report(loss error, parts, kept []token.Part) error {
+	gone := slices.DeleteFunc(slices.Clone(parts), func(part token.Part) bool { return among(kept, part) })
+	s.tokens.Forget(s.held, s.without(gone))
+	// What was only in doubt may be there after all, and is then still owed.
+	s.note(token.FromPrimary)
+	// Nodes have moved these onto the present log. In place of a witness, one would pass for a read from Freshet.
+	moved := slices.DeleteFunc(slices.Clone(kept), func(part token.Part) bool {
+		return !slices.ContainsFunc(gone, func(old token.Part) bool { return old.Shard == part.Shard && !old.Queried() })
+	})
+	return errors.Join(loss, s.reader.Add(token.Merge(string(token.Append(nil, moved)), token.AfterDirectRead(s.reader.Token(), time.Now()))))
+}
