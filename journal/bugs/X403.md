@@ -1,4 +1,4 @@
-# X403: With no node, caching another table gives `ErrWriteLost` (open)
+# X403: With no node, caching another table gives `ErrWriteLost`
 
 ## Found by
 An independent tester (a model).
@@ -10,7 +10,10 @@ At a share of 0, with the node down, a second table was listed and set up. A wri
 By reading: since the fix of [Y403](Y403.md), `runSQL` sums the oids of all cached tables, so one more counts as a restored dump.
 
 ## Fix
-None was tried.
+The sum is gone. [The database says](nodeless-seizure.md) where a table was restored.
+
+## Cost
+None of its own.
 
 ## Test
-`TestAtZeroCachingAnotherTableWithNoNodeIsNoLoss` is an expected failure.
+`TestAtZeroCachingAnotherTableWithNoNodeIsNoLoss`.

@@ -1,4 +1,4 @@
-# X404: One second of refusals gives `ErrWriteLost` at a share of 0 (open)
+# X404: One second of refusals gives `ErrWriteLost` at a share of 0
 
 ## Found by
 An independent tester (a model).
@@ -10,7 +10,11 @@ A session wrote, and its primary restarted cleanly. 11 s later the node began to
 By reading: `givesUp`, from the fix of [Y408](Y408.md), counts from when the process first saw the new run, and not from the first refusal.
 
 ## Fix
-None was tried.
+[The primary vouches](nodeless-seizure.md) for a write of which it has the record, so no node is needed.
+What it cannot vouch for still counts as lost at 0 while nodes refuse, once the primary says that it is 10 s old. The manual now says that.
+
+## Cost
+None of its own.
 
 ## Test
-`TestAtZeroBriefRefusalsLongAfterARestartAreNoLoss` is an expected failure.
+`TestAtZeroBriefRefusalsLongAfterARestartAreNoLoss`.

@@ -1,4 +1,4 @@
-# Y406: A replica shows a discarded write after the failover (open)
+# Y406: A replica shows a discarded write after the failover
 
 ## Found by
 An independent tester (a model).
@@ -10,13 +10,15 @@ A session read it from a replica that was ahead of the promoted one, and then go
 The new primary's position stands for the query, whose answer was of the old log. `rollout` has no connection to the replica.
 
 ## Fix
-None. These were thought through, and not built:
+For `MaxLag` after a restart or a promotion, by the server's own clock, `NeedsPrimary` is true for every session. A replica on the old log follows no more, so after that time it is past the lag that the application has declared.
 
-- Sending all of the shard's queries to its primary for `MaxLag` after a failover. That is a stampede on a new primary, and such a replica stays on the old log until it is rebuilt.
-- Giving those queries a position past the old log's end. Every session that read a replica then would get `ErrWriteLost`.
+We had rejected this as a stampede. The other way, a position past the old log's end, would give every such session `ErrWriteLost`.
+
+A like hole was at a share of 0, where a replica's answer went unchecked while its primary was down. It is now refused unless a node answers, as at other shares.
 
 ## Cost
-None.
+A new primary gets all queries of sessions for `MaxLag`. At 0, sessions' queries of replicas are refused while neither the primary nor a node answers.
 
 ## Test
-`TestASessionThatSawALostWriteOnAReplicaAfterTheFailoverIsTold` is expected to fail.
+`TestASessionThatSawALostWriteOnAReplicaAfterTheFailoverIsTold`. Its query used to read the replica without asking `NeedsPrimary`, which the manual requires. It now asks.
+`TestAReplicasAnswerIsNotGivenWhileNothingCanSayWhatItShowed`.

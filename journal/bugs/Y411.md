@@ -1,4 +1,4 @@
-# Y411: Without `pg_control_system`, Freshet answers at `Ready` (open)
+# Y411: Without `pg_control_system`, Freshet answers at `Ready`
 
 ## Found by
 An independent tester (a model).
@@ -10,10 +10,10 @@ It answered 10 of a session's 20 reads.
 [The position of a query](query-only-loss.md) is known by naming its database, which such a set-up cannot.
 
 ## Fix
-None. A made-up name would have older nodes report a loss.
+One name of a database is set aside for such positions, and nodes judge them as if they had none. Def741c's nodes would report a loss, so it is used only under the new set-up, which follows their upgrade.
 
 ## Cost
 None.
 
 ## Test
-`TestAWitnessIsKnownAsOneThoughItsDatabaseHasNoName` is expected to fail.
+`TestAWitnessIsKnownAsOneThoughItsDatabaseHasNoName`.
