@@ -18,9 +18,6 @@ type past struct {
 	// Restored is where a table was last restored from a dump. Restoring says that one has been since, at no known position.
 	Restored  wal.LSN
 	Restoring bool
-	Quorum    bool
-	// Promotion is where the last timeline was left, if that is known to have been at the end of a replica's log.
-	Promotion wal.Position
 	// Recovered says that the run began with a recovery, or as a replica. Age is the least time for which it has been a primary.
 	Recovered bool
 	Age       time.Duration
@@ -89,19 +86,12 @@ func (r run) keeps(part token.Part) bool {
 		return r.has(part)
 	}
 	note, next := r.Notes[i], r.Notes[i+1]
-	switch {
-	case note.Replaced, at.LSN < r.floor(), !note.Upgraded && !r.sameDatabase(part):
+	if note.Replaced || !note.Upgraded && !r.sameDatabase(part) {
 		return false
-	case part.Asks() <= note.Reach:
-		return at.LSN <= next.Began
-	case part.Recorded(), next.Interlude != 0, next.Recovered && at.LSN < note.GuardedFrom:
-		return false
-	case note.Upgraded, at.Timeline == r.end.Timeline:
-		return at.LSN <= next.Began
 	}
-	// A part lies a little past what it stands for, and a failover under a quorum loses nothing that was acknowledged.
-	fork := r.Promotion
-	return at.Timeline == fork.Timeline && (at.LSN <= fork.LSN || r.Quorum) && min(at.LSN, fork.LSN) <= next.Began
+	// Past the record, a crash or a promotion may have been that of a restored copy.
+	stoppedCleanly := !next.Recovered && next.Interlude == 0 && (note.Upgraded || at.Timeline == r.end.Timeline)
+	return r.floor() <= at.LSN && at.LSN <= next.Began && (part.Asks() <= note.Reach || stoppedCleanly && !part.Recorded())
 }
 
 // mayTrailReplicas reports whether a replica can still be in use that has an earlier run's log, and rows that this one lacks.

@@ -6,7 +6,6 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   began    timestamptz := pg_postmaster_start_time();
   restored bigint := freshet.table_restored();
-  fork     text[];
 BEGIN
   IF pg_sequence_last_value('freshet.noted') IS DISTINCT FROM freshet.run_key() AND pg_current_xact_id_if_assigned() IS NULL AND freshet.may_note_reach() THEN
     BEGIN
@@ -18,10 +17,6 @@ BEGIN
   IF pg_last_wal_replay_lsn() IS NOT NULL THEN
     began := greatest(began, freshet.promoted_by());
   END IF;
-  IF freshet.wal_timeline() > 1 AND has_function_privilege('pg_read_binary_file(text, boolean)', 'EXECUTE') THEN
-    fork := regexp_match(encode(pg_read_binary_file(format('pg_wal/%s.history', left(pg_walfile_name('0/1'), 8)), true), 'escape'),
-      '([0-9]+)[[:space:]]([0-9A-F]+/[0-9A-F]+)[[:space:]]no recovery target specified[[:space:]]*$');
-  END IF;
   -- With no event trigger, the restore of a table has no position until the table is published again.
   IF NOT freshet.follows_ddl() AND EXISTS (
       SELECT FROM (SELECT relation FROM freshet.keys JOIN pg_trigger ON tgrelid = relation AND tgname = 'freshet_insert'
@@ -29,8 +24,7 @@ BEGIN
       WHERE freshet.unpublishable(relation) IS NULL) THEN
     restored := -1;
   END IF;
-  RETURN json_build_object('Notes', freshet.runs(), 'Restored', greatest(restored, 0), 'Restoring', restored < 0, 'Quorum', freshet.compiled()->'quorum',
-    'Promotion', json_build_object('Timeline', fork[1]::bigint, 'LSN', fork[2]::pg_lsn - '0/0'),
+  RETURN json_build_object('Notes', freshet.runs(), 'Restored', greatest(restored, 0), 'Restoring', restored < 0,
     'Recovered', pg_last_wal_replay_lsn() IS NOT NULL, 'Age', (extract(epoch FROM clock_timestamp() - began) * 1e9)::bigint);
 END
 $$;

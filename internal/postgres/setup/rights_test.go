@@ -22,7 +22,7 @@ import (
 // Before you add one, see that it runs nothing, and believes nothing, that its caller or a table's owner controls.
 var definers = map[string]string{
 	"admission": everyone, "await_admission": everyone, "await_disk": everyone, "await_quorum": everyone,
-	"check_write": everyone, "database_id": everyone, "interlock": everyone, "not_committing": everyone, "note_reach": everyone, "table_restored": everyone,
+	"check_write": everyone, "database_id": everyone, "history": everyone, "interlock": everyone, "not_committing": everyone, "note_reach": everyone, "table_restored": everyone,
 
 	"admits_itself": "freshet", "commit_waits": "freshet", "confirmations": "freshet", "dates_promotion": "freshet",
 	"disk_mark": "freshet", "promoted_by": "freshet", "receiver_name": "freshet", "replay_rests": "freshet", "runs": "freshet",
