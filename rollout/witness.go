@@ -43,9 +43,10 @@ func (s *session) witnessed(ctx context.Context, key string, query func(strayRep
 	if err := s.judge(ctx, key, parts, present); err != nil {
 		return err
 	}
+	crowded := len(parts) > manyParts
 	s.drop(slices.DeleteFunc(parts, func(part token.Part) bool {
 		replaced := part.Shard == present.routes.shard && !present.disowns(part)
-		return !part.Queried() || !replaced && !s.outlasted(ctx, key, part)
+		return !part.Queried() || !replaced && !s.outlasted(ctx, key, part) && (!crowded || !s.overstayed(part))
 	}))
 	if !present.holdsOnlyADump() {
 		s.witnesses = []token.Part{present.witness()}
@@ -90,11 +91,27 @@ func (r *Rollout) outlasted(ctx context.Context, key string, witness token.Part)
 		go func() {
 			defer time.AfterFunc(time.Second, func() { p.settling.Store(false) })
 			asked := old.witness()
-			kept, err := r.probe(context.WithoutCancel(ctx), key, []token.Part{asked})
+			kept, err := p.nodes.ask(context.WithoutCancel(ctx), true, func(ctx context.Context) ([]token.Part, error) {
+				return r.probe(ctx, key, []token.Part{asked})
+			})
 			if err == nil && !slices.ContainsFunc(kept, func(part token.Part) bool { return part.Shard == asked.Shard && len(part.Key) == 0 }) {
 				p.settled.Store(&old)
 			}
 		}()
 	}
 	return false
+}
+
+// manyParts take about half of the headers that a proxy allows a response.
+const manyParts = 32
+
+// overstayed reports whether a witness is older than the replicas may lag, and there is no node to say more.
+func (r *Rollout) overstayed(witness token.Part) bool {
+	if int(witness.Shard) >= len(r.primaries.shards) {
+		return false
+	}
+	p := r.primaries.shards[witness.Shard]
+	old, known := p.runs.first(witness)
+	last, failure := p.runs.last(), p.nodes.failure.Load()
+	return known && last.continues(old) && last.at.Sub(old.at) > r.share.lag && failure != nil && nodesAreGone(*failure)
 }

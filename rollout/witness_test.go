@@ -63,3 +63,17 @@ func TestAWitnessIsKnownAsOneThoughItsDatabaseHasNoName(t *testing.T) {
 		t.Errorf("%+v counts as a read from Freshet, or as another database's", parsed)
 	}
 }
+
+func TestOnlyWithNoNodeDoesAWitnessOverstay(t *testing.T) {
+	r := &Rollout{primaries: newPrimaries([]Primary{nil}, bound)}
+	p, now := r.primaries.shards[0], run{incarnation: token.IncarnationOf(1), end: wal.Position{Timeline: 1, LSN: 100}, flushed: 100}
+	for _, age := range []time.Duration{time.Hour, 0} {
+		now.at = time.Now().Add(-age)
+		p.runs.add(now)
+	}
+	for failure, want := range map[error]bool{freshet.ErrRefused: false, freshet.ErrUnavailable: true} {
+		if p.nodes.failure.Store(&failure); r.overstayed(now.witness()) != want {
+			t.Errorf("after %v, want %t", failure, want)
+		}
+	}
+}

@@ -83,6 +83,7 @@ func TestWithNoNodeARestartIsToldFromARestore(t *testing.T) {
 	a := withNoNode(t, solo)
 	s := a.shards[0]
 	early := a.sessions(s, 1)
+	a.write(s, 1) // The snapshot takes a crash, across which only a record vouches for the reader.
 	restore := s.snapshot(s.Members...)
 	late := a.sessions(s, 2)
 	s.restart(s.Primary())

@@ -7,11 +7,12 @@ DECLARE
   began    timestamptz := pg_postmaster_start_time();
   restored bigint := freshet.table_restored();
 BEGIN
-  IF pg_sequence_last_value('freshet.noted') IS DISTINCT FROM freshet.run_key() AND pg_current_xact_id_if_assigned() IS NULL AND freshet.may_note_reach() THEN
+  IF pg_sequence_last_value('freshet.noted') IS DISTINCT FROM freshet.run_key() AND pg_current_xact_id_if_assigned() IS NULL
+      AND freshet.may_note_reach() AND freshet.knows_address() THEN
     BEGIN
       PERFORM set_config('synchronous_commit', 'local', true), freshet.note_run();
     EXCEPTION WHEN OTHERS THEN
-      NULL; -- It has found itself to be a copy, which may still be read.
+      NULL; -- A server that can make no note may still be read.
     END;
   END IF;
   IF pg_last_wal_replay_lsn() IS NOT NULL THEN
