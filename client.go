@@ -14,9 +14,10 @@ import (
 type Client struct {
 	dispatcher *dispatch.Dispatcher
 	// local is nil without Options.Local.
-	local   *local.Reader
-	observe func(Observation)
-	noting  *token.Noting
+	local        *local.Reader
+	observe      func(Observation)
+	noting       *token.Noting
+	cookieDomain string
 	// shared is set only in the copy that Session.On makes, so that other sessions need no room for it.
 	shared *token.Session
 }
@@ -28,7 +29,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("freshet: connect: %w", err)
 	}
-	c := &Client{observe: options.Observe, noting: new(token.Noting)}
+	c := &Client{observe: options.Observe, noting: new(token.Noting), cookieDomain: options.CookieDomain}
 	if options.Local == "" {
 		c.dispatcher, err = dispatch.Start(ctx, settings)
 	} else {

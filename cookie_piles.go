@@ -1,6 +1,7 @@
 package freshet
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
@@ -21,8 +22,8 @@ const (
 	pileLife, maxPiles         = 5 * time.Second, 1 << 15
 	// maxCookieBytes leaves room for a name within the 4,096 that browsers keep.
 	maxCookieBytes = 3900
-	// A shorter cookie, such as a language or a consent, may be the same for many users.
-	leastLoginBytes = 16
+	// Browsers that only look alike get cookies of their own up to apartBytes, where each cookie counts for countedBytes more.
+	apartBytes, countedBytes = 1600, 90
 )
 
 // piles is the process's, since a page's requests may pass several middlewares.
@@ -38,6 +39,8 @@ type pileSet struct {
 type pile struct {
 	mu   sync.Mutex
 	last *batch
+	// apart is what is left of apartBytes.
+	apart int
 }
 
 // batch is the cookie of some responses that leave together.
@@ -47,28 +50,28 @@ type batch struct {
 	due         time.Time
 }
 
-// browserOf names the pile for a response's positions. To take one browser for two only costs cookies, and to take two for one only adds positions.
-func browserOf(r *http.Request, text string) string {
+// browserOf names a request's pile. Before a browser has browserCookie, that is a guess.
+// To take one browser for two could lock it out, and to take two for one tells each of the other's losses.
+func browserOf(r *http.Request) (name string, sure bool) {
+	if cookie, err := r.Cookie(browserCookie); err == nil && !isNewName(cookie.Value) {
+		return fmt.Sprintf("%q %q %q", r.Host, r.UserAgent(), cookie.Value), true
+	}
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	place := fmt.Sprintf("%q %q %q %q", r.Host, host, r.Header.Values("X-Forwarded-For"), r.UserAgent())
-	login := slices.Clone(r.Header.Values("Authorization"))
-	for _, cookie := range r.Cookies() {
-		if !strings.HasPrefix(cookie.Name, cookiePrefix) && len(cookie.Value) >= leastLoginBytes {
-			login = append(login, cookie.Name, cookie.Value)
-		}
-	}
-	if len(login) > 0 {
-		return fmt.Sprintf("%s %q", place, login)
-	}
-	// Strangers can look alike, and none should be told of a loss on a shard that it never used.
-	logs, _ := token.Parse(nil, []byte(text)) // A session's own token is well formed.
-	for i := range logs {
-		logs[i].Position.LSN = 0
-	}
-	return fmt.Sprintf("%s %q %s", place, r.Header.Values("Cookie"), token.Append(nil, logs))
+	client, _, _ := strings.Cut(r.Header.Get("X-Forwarded-For"), ",") // The proxies may differ from request to request.
+	others := slices.DeleteFunc(r.Cookies(), func(c *http.Cookie) bool { return c.Name == browserCookie || strings.HasPrefix(c.Name, cookiePrefix) })
+	return fmt.Sprintf("%q %q %q %q %q", r.Host, r.UserAgent(), cmp.Or(client, host), r.Header.Values("Authorization"), others), false
 }
 
-func (ps *pileSet) of(browser string) *pile {
+func newBrowserName() string { return fmt.Sprintf("%d.%s", time.Now().Unix(), rand.Text()[:12]) }
+
+// isNewName reports whether a browser may be using other names too. Each of its first responses gave it one.
+func isNewName(name string) bool {
+	var given int64
+	_, _ = fmt.Sscanf(name, "%d.", &given) // Any other name is an old one.
+	return time.Since(time.Unix(given, 0)).Abs() <= pileLife
+}
+
+func (ps *pileSet) of(browser string, sure bool) *pile {
 	key := sha256.Sum256([]byte(browser))
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
@@ -76,6 +79,9 @@ func (ps *pileSet) of(browser string) *pile {
 		return p
 	}
 	p := &pile{last: new(batch)}
+	if !sure {
+		p.apart = apartBytes
+	}
 	if len(ps.byBrowser) < maxPiles {
 		ps.byBrowser[key] = p
 		time.AfterFunc(pileLife, func() {
@@ -99,6 +105,9 @@ func (p *pile) add(text string, had map[string]string) batch {
 func (p *pile) join(text string, had map[string]string) (_ *batch, due time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.apart -= len(text) + countedBytes; p.apart >= 0 {
+		return &batch{text: text, nonce: rand.Text()}, time.Now()
+	}
 	now, all := time.Now(), token.Merge(p.last.text, text)
 	if now.Before(p.last.due) || all == p.last.text && onlySeen(all) {
 		p.last.text = all

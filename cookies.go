@@ -18,16 +18,20 @@ import (
 // removes only cookies whose positions it has seen. Piles keep those of overlapping responses few.
 const (
 	cookiePrefix = "freshet-"
+	// browserCookie has a random name for the browser, and no position.
+	browserCookie = "freshet_browser"
 	// recentCookie has the part of a direct read, for the staleness bound and a second to spare.
 	recentCookie, recentLife = cookiePrefix + "recent", 3 * time.Second
 	// cookieLife is the most that browsers allow. Until a read has shed a write from the token, that is
 	// the only record by which the user can be told of its loss.
 	cookieLife = 400 * 24 * time.Hour
-	// maxRemovals leaves the rest to later responses. Nginx passes on none with over 4 KB of headers, so then no cookie would ever go.
-	maxRemovals = 16
+	// Removals past these sizes are left to later responses. Nginx passes on none with over 4 KB of headers, so then no cookie would ever go.
+	maxRemovalBytes, maxSetCookieBytes, setCookieBytes = 1400, 3500, len("Set-Cookie: \r\n")
 	// maxOutdated is how many positions that the session has done with may stay beside others.
 	maxOutdated = 56
 	maxPassed   = 8
+	// maxPlainBytes is the longest value that is never packed. Programs from before package rollout had positions cannot unpack.
+	maxPlainBytes = 2 << 10
 )
 
 // CookieMiddleware is Middleware for browsers: it also keeps the session in cookies, so pages need
@@ -43,8 +47,8 @@ func (s *Session) takeCookies(r *http.Request) map[string]string {
 	for _, cookie := range r.Cookies() {
 		if strings.HasPrefix(cookie.Name, cookiePrefix) {
 			// A malformed token covers no write, and its cookie goes with the others.
-			_ = s.Add(cookie.Value)
-			values[cookie.Name] = cookie.Value
+			values[cookie.Name] = token.Unpack(cookie.Value)
+			_ = s.Add(values[cookie.Name])
 		}
 	}
 	return values
@@ -100,9 +104,12 @@ func (w *tokenWriter) replaceCookies(text string) {
 	}
 	var next batch
 	if unsaved := except(positions, carried); len(unsaved) > 0 {
-		value := strings.Join(unsaved, ",")
+		browser, sure := browserOf(w.request)
+		if len(w.request.CookiesNamed(browserCookie)) == 0 {
+			w.setCookie(browserCookie, newBrowserName(), cookieLife)
+		}
 		// A pile from before a loss was reported could bring that back.
-		next = piles.of(browserOf(w.request, value)+strings.Join(reports, ",")).add(value, w.cookies)
+		next = piles.of(browser+strings.Join(reports, ","), sure).add(strings.Join(unsaved, ","), w.cookies)
 	}
 	cookies := (&batch{text: strings.Join(moved, ",")}).cookies()
 	maps.Copy(cookies, next.cookies())
@@ -110,8 +117,26 @@ func (w *tokenWriter) replaceCookies(text string) {
 		w.setCookie(name, value, cookieLife)
 	}
 	removals := except(slices.Concat(next.replaces, slices.Collect(maps.Keys(outdated))), slices.Collect(maps.Keys(cookies)))
-	for _, name := range removals[:min(len(removals), maxRemovals)] {
-		http.SetCookie(w, &http.Cookie{Name: name, Path: "/", MaxAge: -1})
+	w.removeCookies(removals)
+}
+
+// removeCookies also removes the host's own of those names, which it has if they were set before Options.CookieDomain was.
+func (w *tokenWriter) removeCookies(names []string) {
+	room := maxSetCookieBytes
+	for _, line := range w.Header().Values("Set-Cookie") {
+		room -= len(line) + setCookieBytes
+	}
+	room = min(room, maxRemovalBytes)
+	for _, name := range names {
+		for _, domain := range slices.Compact([]string{"", w.session.client.cookieDomain}) {
+			cookie := w.newCookie(name)
+			cookie.Domain, cookie.MaxAge = domain, -1
+			http.SetCookie(w, cookie)
+			room -= len(cookie.String()) + setCookieBytes
+		}
+		if room <= 0 {
+			return
+		}
 	}
 }
 
@@ -162,10 +187,21 @@ func spare(cookies map[string]string, positions []string) (unsaved []string) {
 }
 
 func (w *tokenWriter) setCookie(name, value string, life time.Duration) {
-	http.SetCookie(w, &http.Cookie{
-		Name: name, Value: value, MaxAge: int(life.Seconds()),
-		Path: "/", HttpOnly: true, Secure: w.request.TLS != nil, SameSite: http.SameSiteLaxMode,
-	})
+	cookie := w.newCookie(name)
+	cookie.Value, cookie.MaxAge, cookie.HttpOnly = value, int(life.Seconds()), true
+	if cookie.SameSite = cmp.Or(cookie.SameSite, http.SameSiteLaxMode); len(value) > maxPlainBytes {
+		cookie.Value = token.Pack(value)
+	}
+	http.SetCookie(w, cookie)
+}
+
+// newCookie also comes with another site's POST, as after a payment. Browsers allow that only over HTTPS.
+func (w *tokenWriter) newCookie(name string) *http.Cookie {
+	cookie := &http.Cookie{Name: name, Path: "/", Domain: w.session.client.cookieDomain}
+	if w.request.TLS != nil || strings.HasPrefix(w.request.Header.Get("X-Forwarded-Proto"), "https") {
+		cookie.Secure, cookie.SameSite = true, http.SameSiteNoneMode
+	}
+	return cookie
 }
 
 // onlySeen reports whether a response can rely on a cookie that another may remove. It cannot on a

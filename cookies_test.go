@@ -79,7 +79,9 @@ func (b *browser) receive(response *httptest.ResponseRecorder) {
 
 func (b *browser) token() (joined string) {
 	for _, cookie := range b.Cookies(b.request().URL) {
-		joined = token.Merge(joined, cookie.Value)
+		if strings.HasPrefix(cookie.Name, "freshet-") {
+			joined = token.Merge(joined, token.Unpack(cookie.Value))
+		}
 	}
 	return joined
 }
@@ -175,7 +177,7 @@ func TestAHundredCookiesGoInResponsesThatAProxyTakes(t *testing.T) {
 	for range 10 {
 		b.receive(gaining(t, b.request(), ""))
 	}
-	if cookies := b.Cookies(b.request().URL); len(cookies) != 1 || b.token() != positions(writtenLog, 0, 1, 99) {
+	if cookies := b.Cookies(b.request().URL); strings.Count(fmt.Sprint(cookies), "freshet-") != 1 || b.token() != positions(writtenLog, 0, 1, 99) {
 		t.Errorf("the browser has %v", cookies)
 	}
 }
@@ -249,14 +251,11 @@ func TestTheTokenOfQueriesOf64ShardsPassesAProxy(t *testing.T) {
 	var session token.Session
 	check(t, session.Add(strings.ReplaceAll(positions(seenLog, 0, 64, 1), ".100001.", ".12345600000000100001.")+","+token.AfterDirectRead("", time.Now())))
 	session.NoteNow(0x9da7, token.FromPrimary)
-	response := httptest.NewRecorder()
-	new(freshet.Client).CookieMiddleware(adding(t, session.Text())).ServeHTTP(response, newBrowser("ana").request())
-	var (
-		header strings.Builder
-		broken error
-	)
-	if check(t, response.Header().Write(&header)); header.Len() > nginxResponseBytes-256 {
-		broken = fmt.Errorf("the response has %d bytes of headers", header.Len())
+	b := newBrowser("ana")
+	b.receive(gaining(t, b.request(), session.Text()))
+	b.receive(gaining(t, b.request(), ""))
+	ofNoShard := func(part *token.Part) bool { return part.IsNote() || part.OfDirectRead() }
+	if got := token.Without(b.token(), ofNoShard); got != token.Without(session.Text(), ofNoShard) {
+		t.Errorf("the browser has %.200q", got)
 	}
-	knownbug.Expect(t, "Y413", broken)
 }

@@ -74,7 +74,7 @@ func TestACachedPageDoesNotPassOnThatALossWasReported(t *testing.T) {
 	var told token.Session
 	check(t, told.Add(lost))
 	told.Forget(told.Begin(), nil)
-	for control, keepsReport := range map[string]bool{"": true, "public, max-age=60": false} {
+	for control, keepsReport := range map[string]bool{"": true, "no-cache": true, "public, max-age=60": false} {
 		request, kept := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
 		request.Header.Set(freshet.TokenHeader, told.Carry().Text)
 		kept.Header().Set("Cache-Control", control)

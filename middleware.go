@@ -5,6 +5,7 @@ import (
 	"context"
 	"hash/fnv"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"slices"
@@ -48,7 +49,7 @@ func SessionFrom(ctx context.Context) *Session {
 // commit before writing. Transport is the caller's side of this.
 //
 // The token names keys only in a response that no shared cache may keep, such as one with
-// Cache-Control: private. Otherwise it covers their whole shards.
+// Cache-Control: private. Otherwise it covers their whole shards. A response whose handler was told of a lost write is marked no-store.
 //
 // Middlewares nest: an inner one goes on with the outer one's session, and a token that the handler
 // puts in the response, as a reverse proxy does, is merged into the session. SessionFrom reads the
@@ -133,7 +134,7 @@ func (s *Session) carry(header string) carried {
 
 // merge takes in the token of a response. The session forgets what the response leaves out only
 // if the server says that it started from the request's token.
-func (s *Session) merge(request carried, response http.Header) error {
+func (s *Session) merge(request carried, method string, response http.Header) error {
 	next := headerToken(response)
 	if _, err := token.Join(next); err != nil {
 		return err
@@ -142,7 +143,17 @@ func (s *Session) merge(request carried, response http.Header) error {
 		s.tokens().Return(request.sent, next)
 		return nil
 	}
+	if replaces := response.Get(replacesHeader); isRead(method) && replaces != "" && replaces != digest("") {
+		// It continues another token, so a cache has kept it. That user's losses are not this one's.
+		// Or a gateway passes it on, whose Transport has taken its parts already.
+		held := s.Token()
+		return s.Add(token.Opened(token.Without(next, func(part *token.Part) bool { return part.IsNote() || token.Merge(held, partText(*part)) == held })))
+	}
 	return s.addStrangers(response)
+}
+
+func isRead(method string) bool {
+	return method == http.MethodGet || method == http.MethodHead
 }
 
 // addStrangers takes the token of a response that may be a cache's. Its notes would be of another user's reads.
@@ -173,11 +184,16 @@ func (w *tokenWriter) stamp() {
 	w.stamped = true
 	header := w.Header()
 	// A malformed token covers no write, so nothing is lost with it.
-	_ = w.session.merge(w.received, header)
+	_ = w.session.merge(w.received, w.request.Method, header)
 	if w.setsCookies {
 		w.session.tokens().Renew(func(note token.Part) bool { return w.cookies[noteCookie(note)] == partText(note) })
 	}
 	text := w.session.tokens().Carry().Text
+	if reportsLoss(w.received.header, text) && mayBeShared(w.request.Method, header) {
+		// Another user with the same token would take this response for their own, and drop the lost part untold.
+		maps.DeleteFunc(header, func(name string, _ []string) bool { return speaksToCDN(name) })
+		header.Set("Cache-Control", "no-store")
+	}
 	if w.setsCookies {
 		w.replaceCookies(text)
 		if _, asked := w.request.Header[TokenHeader]; !asked && keepsCookies(w.request) && len(text) > maxRepeatedBytes {
@@ -190,7 +206,7 @@ func (w *tokenWriter) stamp() {
 		text = token.WithoutKeys(text)
 	}
 	// Not every caller leaves a stranger's notes alone, so a response that asks to be kept has no report of a loss.
-	if text != "" && mayBeShared("", header) {
+	if text != "" && mayBeShared("", header) && header.Get("Cache-Control") != "no-cache" {
 		text = token.Without(text, (*token.Part).IsReport)
 	}
 	// A cache takes each header of a 304 by itself, so neither may go without the other.
@@ -198,11 +214,24 @@ func (w *tokenWriter) stamp() {
 	header.Set(replacesHeader, digest(w.replaces))
 }
 
+// reportsLoss reports whether a response's token has the note of a report that its request's lacked.
+func reportsLoss(request, response string) bool {
+	parts, _ := token.Parse(nil, []byte(response)) // A session's own token is well formed.
+	return slices.ContainsFunc(parts, func(part token.Part) bool {
+		part.Key = nil // as in a cookie
+		return part.IsReport() && !strings.Contains(request, partText(part))
+	})
+}
+
+// speaksToCDN reports whether a header overrides Cache-Control there.
+func speaksToCDN(name string) bool {
+	return strings.HasSuffix(name, "-Cache-Control") || name == "Surrogate-Control" || name == "X-Accel-Expires"
+}
+
 // mayBeShared reports whether a cache that serves other users might keep a response.
 func mayBeShared(method string, response http.Header) bool {
 	for name := range response {
-		// These speak to a CDN, and override Cache-Control there.
-		if strings.HasSuffix(name, "-Cache-Control") || name == "Surrogate-Control" || name == "X-Accel-Expires" {
+		if speaksToCDN(name) {
 			return true
 		}
 	}
@@ -214,7 +243,7 @@ func mayBeShared(method string, response http.Header) bool {
 	case slices.Contains(directives, "private") || slices.Contains(directives, "no-store"):
 		return false
 	}
-	return method == http.MethodGet || method == http.MethodHead || control != "" || response.Get("Expires") != ""
+	return isRead(method) || control != "" || response.Get("Expires") != ""
 }
 
 func (w *tokenWriter) WriteHeader(status int) {

@@ -47,6 +47,9 @@ type Options struct {
 	// Observe, if set, is told how the read of each key ended, just before its caller is. Use it for
 	// metrics and traces. It is called concurrently, and must not block.
 	Observe func(Observation)
+	// CookieDomain is the domain of CookieMiddleware's cookies, such as "example.com". Set it if a user writes
+	// at one host and reads at another. By default each host has its own session.
+	CookieDomain string
 
 	// Deprecated: nodes read all missing rows, so this has no effect.
 	DatabaseURL string

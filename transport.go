@@ -67,7 +67,7 @@ func (t *Transport) carry(request *http.Request, hop *hop) (*http.Response, erro
 	response, err := base.RoundTrip(request)
 	if err == nil {
 		// The request has had its effect, and a malformed token covers no write.
-		_ = session.merge(carried{sent.Text, sent}, response.Header)
+		_ = session.merge(carried{sent.Text, sent}, cmp.Or(request.Method, http.MethodGet), response.Header)
 	}
 	return response, err
 }

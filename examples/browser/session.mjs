@@ -4,9 +4,9 @@ export function newSession() {
   const held = new Set();
 
   // The notes in a token that is not our own are of another user's reads.
-  function take(headers, own) {
+  function take(headers, own, cached) {
     const parts = headers.get("Freshet-Token")?.match(/[^, ]+/g)?.filter((part) => own || !part.startsWith("f1.65534."));
-    if (parts) held.add({ parts });
+    if (parts) held.add({ parts: cached ? parts.map(opened) : parts });
   }
 
   async function send(url, options) {
@@ -20,9 +20,11 @@ export function newSession() {
     const redirect = follows(options) && seesRedirects ? "manual" : options.redirect;
     const response = await fetch(url, { ...options, headers, redirect });
     // A response from a cache, or from a proxy's error page, did not start from our token.
-    const own = response.headers.get("Freshet-Token-Replaces") === digest(token);
+    const replaces = response.headers.get("Freshet-Token-Replaces");
+    const own = replaces === digest(token);
+    const cached = !own && replaces !== null && replaces !== digest("") && /^(GET|HEAD)$/i.test(options.method ?? "GET");
     if (own) sent.forEach((entry) => held.delete(entry));
-    take(response.headers, own);
+    take(response.headers, own, cached);
     return response;
   }
 
@@ -90,6 +92,13 @@ function join(parts) {
     if (lsn > (highest.get(name)?.lsn ?? -1n)) highest.set(name, { log, lsn });
   }
   return [...highest.values()].map(({ log, lsn }) => `${log}.${lsn.toString(16)}`).join(",");
+}
+
+// opened takes the timeline out of another user's part. It then asks for as much, and is never reported lost.
+function opened(part) {
+  const [, shard, epoch, log, hex, key] = /^(f1\.\d+)\.(\d+)\.(\d+)\.([\da-f]+)(\..*|)$/i.exec(part) ?? [];
+  if (!(log >= 2 ** 31) || epoch.padStart(5, "0").endsWith("00000")) return part;
+  return `${shard}.${BigInt(epoch.slice(-14, -5)) * 100000n}.${log - (log % 2)}.${(BigInt(`0x${hex}`) | (1n << 47n)).toString(16)}${key}`;
 }
 
 // digest is the 64-bit FNV-1a hash, in hexadecimal.

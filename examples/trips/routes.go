@@ -103,6 +103,9 @@ func explain(err error) (status int, reason string) {
 		return http.StatusConflict, string(refusal)
 	case fromPostgres && violation.ConstraintName != "":
 		return http.StatusConflict, "that breaks the rule " + violation.ConstraintName
+	case errors.Is(err, freshet.ErrWriteLost):
+		// This response's cookies end the error. A proxy's own page for a 500 would drop them.
+		return http.StatusConflict, "your latest changes may have been lost; check them"
 	case freshet.Retryable(err):
 		// Reading the database instead would be the stampede that the origin limit prevents.
 		return http.StatusServiceUnavailable, "try again"

@@ -17,3 +17,14 @@ func Without(text string, unwanted func(*Part) bool) string {
 	parts, _ := Parse(nil, []byte(text))
 	return string(Append(nil, slices.DeleteFunc(parts, func(p Part) bool { return unwanted(&p) })))
 }
+
+// Opened returns a token that asks for as much, and is never lost.
+func Opened(text string) string {
+	parts, _ := Parse(nil, []byte(text))
+	for i := range parts {
+		if !parts[i].Open() {
+			parts[i].MakeOpen()
+		}
+	}
+	return string(Append(nil, parts))
+}
