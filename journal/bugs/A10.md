@@ -42,6 +42,7 @@ phpredis asks for `CLUSTER SLOTS` on another connection, perhaps of another node
 | `CLUSTERDOWN` on connections that sent no greeting | It mends phpredis, and ends the promise of `TRYAGAIN` for `redis-cli` and every plain connection. |
 | The same, only for hosts that lately sent a bare `CLUSTER SLOTS` | The other nodes never saw that, and PHP processes share a cached map. It would pass a test with one node, and mislead in a real cluster. |
 | Answer a bare `CLUSTER SLOTS` with a second port, which says `CLUSTERDOWN` | Other clients ask the same way. Each node needs one more port, through every firewall. |
+| Send `ASK` to the same node first, or wait until the client times out | A plain connection would get no `TRYAGAIN`, and `valkey-cli -c` follows `ASK` as phpredis does. |
 | Refuse a bare `CLUSTER SLOTS` | phpredis and those clients could not connect at all. |
 
 A second reader (a model) checked both proofs, and looked for one reply that suits both programs. From a mock server, phpredis 5.3.7 returned `false` for each of these:

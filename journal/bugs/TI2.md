@@ -19,10 +19,10 @@ A cookie of reads stays while some of its positions are current, up to 56 outdat
 The test of that, `TestSeveralProcessesDoNotEachRepeatWhatABrowserHolds`, then lost a position: of two cookies that had it, each response removed the one that the other relied on. So a response sets every current position of each cookie that it removes.
 Those have a cookie of their own, which overlapping responses name alike.
 
-A browser is known by its address, agent and other cookies. If it has none, only positions on the same logs are merged, so a stranger's shard never enters its token.
+[Y410](Y410.md) says how a browser is known.
 
 Two other ways to be locked out were found meanwhile. Nginx answers 502 to over 4 KB of headers. A cookie for each part passed that at about 20 shards, and so did the removal of 50 cookies, which therefore never went.
-A response now has up to two cookies of positions and at most 16 removals, and does not repeat a long token in its header.
+A response now has up to two cookies of positions and as many removals as fit, and does not repeat a long token in its header.
 
 ## Still open
 Processes do not know of each other. Two of them that get the same request and see positions 100 and 200 must use two names, or the order of their responses decides which is left. So n of them leave n cookies.
@@ -32,6 +32,8 @@ These were thought through, and not built:
 
 - Rounding positions up, so that overlapping responses write the same value. An idle user would get `LOST` at any failover or crash.
 - A short life for what came only from reads, so that an overflow ends by itself. A user who stays away for longer would miss the report.
+- A fixed set of names, with random marks that show when a cookie was overwritten. A response cannot know whether it is one of two or of 200, so two would collide too, as on most pages.
+  A strict read then gives no stale row, but hides a loss. `LOST` would come with no fault at all. A position at the end of the run gives it only after a restart, but needs the overwritten shards' names, and a cookie for each of 64 shards outgrows a response.
 
 ## Cost
 An overlapping response that has a new position waits for up to 50 ms. Reads of changed rows at many processes add up again, as writes do.

@@ -1,4 +1,4 @@
-# Y410: A browser was told of a stranger's lost write
+# Y410: A browser was told of a stranger's lost write (open for a crowd of first visitors)
 
 ## Found by
 An independent tester (a model).
@@ -10,10 +10,15 @@ Two browsers had one address and agent, and the cookie `consent=yes`.
 [Merging cookies](TI2.md) took any cookie for a login.
 
 ## Fix
-Only a value of 16 bytes or more counts. That is still a guess: strangers with one address and agent, whose long cookies are all the same, share positions. To merge only positions of the same logs would leave a cookie for each shard and process.
+At first only a value of 16 bytes or more counted. Strangers share such cookies too, and a visitor with none was [locked out](N501.md).
+
+A browser's first position now comes with a random name, in a cookie, by which it is known from 5 s later. Until then it may use several names, and is known by its looks.
+Browsers that only look alike get cookies of their own, up to 1,600 bytes in 5 s. Only further ones are merged.
+
+That part is still open. Fifty first requests of one browser and one each of fifty are the same bytes. Cookies of their own would lock out the first, and merged ones mix the others' positions.
 
 ## Cost
-None.
+One more cookie.
 
 ## Test
-`TestNoBrowserGetsAnothersShardOrWaitsForItself`.
+`TestBrowsersThatLookAlikeShareNoPosition` and `TestNoBrowserGetsAnothersShardOrWaitsForItself`. `TestACrowdOfFirstVisitorsSharesNoPosition` is expected to fail.

@@ -19,3 +19,5 @@ Beside a long statement, a session's first query waits for up to 3 s.
 
 ## Still open
 While no node answers any read, nothing rules out a stalled commit: the primary shows the same locks, query and lack of a wait for both. `TestASessionFallsBackBesideALongStatement` is expected to fail. Its primary is real, and a fake node refuses the read.
+
+Other signs were thought through, and not built. `pg_xact_status` calls both in progress. The row's `xmax` does not show an insert. A backend's CPU time takes a superuser and Linux, and a commit of many subtransactions uses some too.

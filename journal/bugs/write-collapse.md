@@ -11,6 +11,7 @@ The pool serves its oldest caller first, whose deadline then interrupts a statem
 
 ## Fix
 None for `Commit`: the connection is lost in the caller's own statements, before it is called. Pgx alone does the same.
+We counted, in the hope that `Commit` could shed load. The test collapsed in two runs of three, and in both not one of its last 100 writes got as far as `Commit`.
 
 `Write` through a wrapper around a pool now recovers. It cannot leave the queue without also interrupting `BEGIN`, so each write leaves at a random time. In the history of the test below, 100 of its last 100 writes then committed, where none had, in three runs of each.
 

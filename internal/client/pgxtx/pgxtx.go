@@ -37,9 +37,12 @@ func Find(tx pgx.Tx) (Outermost, error) {
 	if err != nil {
 		return Outermost{}, fmt.Errorf("%w: %w", errUnknownPgx, err)
 	}
-	committed := reflect.ValueOf(standIn)
 	// A wrapper's fields do not say which of them it stands for. But it passes this call on, and pgx's answer holds the receiver.
-	own := reflect.ValueOf(tx.LargeObjects()).FieldByName("tx")
+	return findIn(reflect.ValueOf(tx.LargeObjects()), reflect.ValueOf(standIn))
+}
+
+func findIn(largeObjects, committed reflect.Value) (Outermost, error) {
+	own := largeObjects.FieldByName("tx")
 	if own.Kind() != reflect.Interface || committed.Kind() != reflect.Pointer {
 		return Outermost{}, errUnknownPgx
 	}
