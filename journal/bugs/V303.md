@@ -13,12 +13,10 @@ Since [F136](F136.md), these read through a materialized view that belongs to th
 - Under forced row security, the owner reads through a view that belongs to the caller, since policies go by a view's owner. The view is never committed.
 - A member without `SET` cannot give the owner a view. It adds statistics whose expression runs the query, and starts `ANALYZE`, which plans that as the owner under the same restrictions.
   The first try recursed without end, since the query's own plan evaluates the expression too.
-
-## What is left (open)
-A read-only transaction can make neither object. To read directly after [a look for the owner's code](owners-code.md) would leave that bug's race, with a superuser's rights at stake. Even under a lock, the owner of the table's schema can rename it between the look and the read. That was not built.
+- A read-only transaction can make neither object. It reads directly, after the check that nodes and movers make. That had to wait until [its race](owners-code.md) was closed.
 
 ## Cost
 Without `SET`, the read holds up `VACUUM` and migrations of the table.
 
 ## Test
-`TestAMemberOfTheOwnerNeedsNoRightToSetItsRole` and `TestForcedRowSecurityHidesNoRowFromARoleThatBypassesIt` failed before. `TestASuperuserGetsDigestsInAReadOnlyTransaction` is expected to fail.
+`TestAMemberOfTheOwnerNeedsNoRightToSetItsRole` and `TestForcedRowSecurityHidesNoRowFromARoleThatBypassesIt` failed before. So did `TestASuperuserGetsDigestsInAReadOnlyTransaction`.

@@ -20,19 +20,35 @@ It also counted a cast from a column's enum to a stranger's type, with which any
 - The event trigger fails a migration that adds such code, which would otherwise stop the table's misses unannounced.
 - Fills and moves turn `constraint_exclusion` off, under which the planner ran a partition's checks.
 
-## What is left (open)
-`CREATE INDEX` does not wait for readers, so an owner can commit one between the check and the plan. With event triggers that takes the `REINDEX` of an index that a failed `CREATE INDEX CONCURRENTLY` has left. None of these was built:
+## The race
+`CREATE INDEX` does not wait for readers, so an owner could commit one between the check and the plan. No reader can prevent that, so the rule is now that such code is never committed for a cached table.
+Reading the event triggers with that in mind found five ways past them, and not only the one that was known:
+
+| Way in | What stops it |
+| --- | --- |
+| `CREATE INDEX CONCURRENTLY` commits before its event trigger, and `REINDEX` then makes the index valid | The trigger at the command's start leaves a deferred one, which checks at that first commit. Invalid indexes count too. |
+| A migration at repeatable read does not see a function, index or cast that is newer than its snapshot | It fails if it depends on what it does not see. If it brings in an existing table, it fails once anything has committed, since no function lists a table's present indexes. |
+| Two transactions each add half: an index and a rename, or a cast and a column | Locks. A call that binds late is refused whether or not its cast exists yet. |
+| A schema is renamed under a move's lock | The rename locks the cached tables. |
+| A domain with a check takes the table's name, which a fill also used as a type (by reading only) | Fills name only the table. |
+
+Where no event trigger vets the owner, the read is refused until the owner is trusted. That includes the schema's owner, who can replace the table.
+
+These ways were weighed, and none was built:
 
 | Way to close it | Against it |
 | --- | --- |
 | A lock that keeps indexes off | A replica cannot take one, nor can a role with only `SELECT`. |
 | `SET ROLE` to a weak role | The code can reset it. |
 | A definer that belongs to the table's owner | The nodes' role would gain the owner's rights, and the code could still replace the session's prepared statements. |
+| A definer that belongs to a powerless role | Not every set-up may make a role, and it would need to read all cached tables. |
+| Holding every lock first, so that the planner takes in no invalidation | A backend also takes them in between two messages, and at any miss of its catalog cache. |
 | A login for each owner, without `REPLICATION` | It would work, but needs a password and connections for each. |
 
 ## Cost
 A table whose index uses the application's own function needs an `ALTER FUNCTION ... OWNER TO`. Behind a pooler, each batch makes the check.
+With no event triggers, another role's table needs a `GRANT`. On a busy database, an existing table is attached or swapped in only at read committed.
 The full search took 0.13 ms in an empty database, and 4 ms beside 1,000 functions and tables of another role. A plain table with no such dependency is spared it.
 
 ## Test
-`TestAFillRunsNoCodeOfTheTablesOwner`, `TestAnOwnersCodeDoesNotRunAsAMover` and `TestNoMigrationGivesACachedTableCodeThatItsReadersWouldRun` failed before. `TestAFillRunsNoCodeThatAnOwnerAddsDuringIt` is expected to fail.
+`TestAFillRunsNoCodeOfTheTablesOwner`, `TestAnOwnersCodeDoesNotRunAsAMover` and `TestNoMigrationGivesACachedTableCodeThatItsReadersWouldRun` failed before. So did `TestAFillRunsNoCodeThatAnOwnerAddsDuringIt`, `TestWithNoEventTriggersAFillReadsOnlyATrustedOwnersTable` and those of `vet_test.go`.

@@ -234,7 +234,7 @@ func readRecord(ctx context.Context, target postgres.Target) (*shardRecord, erro
 			record.Overprivileged = rights.Overprivileged
 		}
 		_, err := postgres.Query(ctx, conn, "SELECT freshet.keep_readable(freshet.cached_relations())")
-		if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && strings.Contains(refusal.Where, "refuse_foreign_code") {
+		if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && strings.Contains(refusal.Where, "freshet.refuse_") {
 			record.ForeignCode = refusal.Message
 		}
 	}

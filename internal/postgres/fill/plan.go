@@ -305,11 +305,15 @@ func (p Plan) keyValue(column KeyColumn, parameter int) string {
 		return fmt.Sprintf("decode($%d::text, 'hex')", parameter)
 	case keyspace.Enum:
 		// A cast of a label that the type lacks would fail the whole batch. This finds no row.
-		return fmt.Sprintf("(SELECT label FROM unnest(enum_range((NULL::%s).%s)) label WHERE format('%%s', label) = $%d::text)",
-			p.Relation, sqltext.Identifier(column.Name), parameter)
+		return fmt.Sprintf("(SELECT label FROM unnest(enum_range(%s)) label WHERE format('%%s', label) = $%d::text)", p.nullOf(column.Name), parameter)
 	default:
 		return fmt.Sprintf("$%d::%s", parameter, column.Type)
 	}
+}
+
+// nullOf is a NULL of a column's type. It does not name the table's row type, whose name a domain with a check could take during a batch.
+func (p Plan) nullOf(column string) string {
+	return fmt.Sprintf("CASE WHEN false THEN (SELECT t.%s FROM ONLY %s t) END", sqltext.Identifier(column), p.Relation)
 }
 
 // leastBytes is SQL for a size that the column's JSON has at least, or empty for a small type. It

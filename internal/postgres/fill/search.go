@@ -146,8 +146,7 @@ func (p Plan) sameLabelsSQL() string {
 	var tests []string
 	for _, condition := range p.Where {
 		for i := range condition.Labels {
-			tests = append(tests, fmt.Sprintf("format('%%s', coalesce((NULL::%s).%s, %s)) = %[3]s",
-				p.Relation, sqltext.Identifier(condition.Name), sqltext.Literal(condition.Values[i])))
+			tests = append(tests, fmt.Sprintf("format('%%s', coalesce(%s, %s)) = %[2]s", p.nullOf(condition.Name), sqltext.Literal(condition.Values[i])))
 		}
 	}
 	return strings.Join(tests, " AND ")

@@ -1,35 +1,65 @@
 -- Nodes and movers read a table with their own rights, which a replica cannot change. To plan a read evaluates the expressions
 -- of the table's indexes and statistics. So those may use only code whose owner would gain nothing by being the reader.
 
--- The indexes and statistics that can reach code on which they do not depend. A function that takes any type looks up the casts
--- of the given one as it runs, and satisfies_hash_partition evaluates the key of any table.
-CREATE OR REPLACE FUNCTION freshet.late_binders(cast_type oid) RETURNS TABLE (class oid, id oid)
+-- Whether a role would gain by being a reader. The schema's owner is trusted, since every reader calls its functions anyway.
+CREATE OR REPLACE FUNCTION freshet.is_outsider(role oid, reader name) RETURNS boolean LANGUAGE sql STABLE
+  RETURN NOT pg_has_role(role, (SELECT nspowner FROM pg_namespace WHERE nspname = 'freshet'), 'MEMBER')
+    AND pg_has_role(role, to_regrole(quote_ident(reader)), 'MEMBER') IS NOT TRUE;
+
+-- A type, and those beneath it if it is a domain.
+CREATE OR REPLACE FUNCTION freshet.base_types(type oid) RETURNS SETOF pg_type
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-  WITH RECURSIVE alike(type) AS (SELECT cast_type UNION SELECT oid FROM alike JOIN pg_type ON typbasetype = type)
-  SELECT DISTINCT class, id FROM (
-    SELECT 'pg_class'::regclass::oid, indexrelid, concat(indexprs, indpred) FROM pg_index
-    UNION ALL SELECT tableoid, oid, stxexprs::text FROM pg_statistic_ext) AS found(class, id, tree),
-    regexp_matches(tree, 'funcid ([0-9]+)', 'g') called JOIN pg_proc p ON p.oid = called[1]::oid JOIN pg_language l ON l.oid = prolang
-  WHERE proname = 'satisfies_hash_partition' OR lanname NOT IN ('internal', 'c') AND EXISTS (SELECT FROM pg_type WHERE oid = ANY (proargtypes) AND typtype = 'p')
-    AND EXISTS (SELECT FROM alike WHERE tree ~* format('type(id)? %s ', type))
+  WITH RECURSIVE base AS (SELECT * FROM pg_type WHERE oid = type UNION ALL SELECT t.* FROM base JOIN pg_type t ON t.oid = base.typbasetype) TABLE base
 $$;
 
--- Fails if a role's read of a table could run other code. The schema's owner is trusted, since every reader calls its functions anyway.
--- The search starts from the code, and so does not grow with the partitions. The planner passes over an invalid index, such as a refused CREATE INDEX CONCURRENTLY leaves.
+-- Fails if a table's indexes or statistics can reach code on which they do not depend, and which could thus be added at any time.
+-- A function that takes any type looks up the casts of the given one as it runs, and satisfies_hash_partition evaluates the key of any table.
+CREATE OR REPLACE FUNCTION freshet.refuse_late_binding(relation regclass, reader name) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  call   record;
+  hazard pg_type;
+BEGIN
+  FOR call IN
+    SELECT class, id, tree, p.oid::regproc AS function FROM (
+      SELECT 'pg_class'::regclass::oid, indexrelid, indrelid, concat(indexprs, indpred) FROM pg_index WHERE indrelid = relation
+      UNION ALL SELECT 'pg_class'::regclass::oid, indexrelid, indrelid, concat(indexprs, indpred) FROM pg_index WHERE pg_partition_root(relation) IS NOT NULL
+      UNION ALL SELECT tableoid, oid, stxrelid, stxexprs::text FROM pg_statistic_ext) AS found(class, id, part, tree),
+      regexp_matches(tree, 'funcid ([0-9]+)', 'g') called JOIN pg_proc p ON p.oid = called[1]::oid JOIN pg_language l ON l.oid = prolang
+    WHERE tree <> '' AND CASE WHEN proname = 'satisfies_hash_partition'
+        OR lanname NOT IN ('internal', 'c') AND EXISTS (SELECT FROM pg_type WHERE oid = ANY (proargtypes) AND typtype = 'p')
+      THEN part = relation OR relation IN (SELECT pg_partition_ancestors(part)) END
+  LOOP
+    IF call.function = 'satisfies_hash_partition'::regproc THEN
+      RAISE '% calls %, with which any role could run code as whoever reads %; do without it', pg_describe_object(call.class, call.id, 0), call.function, relation
+        USING ERRCODE = 'insufficient_privilege';
+    END IF;
+    SELECT t.* INTO hazard FROM regexp_matches(call.tree, 'type(?:id)? ([0-9]+)', 'gi') given, freshet.base_types(given[1]::oid) t WHERE freshet.is_outsider(typowner, reader);
+    IF FOUND THEN
+      RAISE '%', format('%s may give type %s to %s, so with a cast role %s could run code as whoever reads %s; do without it, or have an administrator check the type''s casts and take it over with ALTER TYPE %2$s OWNER TO',
+        pg_describe_object(call.class, call.id, 0), hazard.oid::regtype, call.function, hazard.typowner::regrole, relation) USING ERRCODE = 'insufficient_privilege';
+    END IF;
+  END LOOP;
+END
+$$;
+
+DROP FUNCTION IF EXISTS freshet.late_binders;
+
+-- Fails if a role's read of a table could run other code. The search starts from the code, and so does not grow with the partitions.
+-- An invalid index counts, since no event trigger sees the REINDEX that makes it valid.
 CREATE OR REPLACE FUNCTION freshet.refuse_foreign_code(relation regclass, reader name) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
-  trusted   regrole := (SELECT nspowner FROM pg_namespace WHERE nspname = 'freshet');
-  reader_id oid     := to_regrole(quote_ident(reader));
-  hazard    record;
+  trusted regrole := (SELECT nspowner FROM pg_namespace WHERE nspname = 'freshet');
+  hazard  record;
 BEGIN
+  PERFORM freshet.refuse_late_binding(relation, reader);
   -- Behind a pooler, each batch of fills comes here.
   IF pg_partition_root(relation) IS NULL
       AND NOT EXISTS (SELECT FROM pg_index, LATERAL (SELECT FROM pg_depend WHERE (classid, objid) = ('pg_class'::regclass, indexrelid)
         AND refclassid NOT IN ('pg_class'::regclass, 'pg_constraint'::regclass) OFFSET 0) used WHERE indrelid = relation)
       AND NOT EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = relation)
-      AND NOT EXISTS (SELECT FROM pg_cast WHERE oid >= 16384 AND castfunc >= 16384)
-      AND NOT EXISTS (SELECT FROM pg_partitioned_table WHERE partexprs IS NOT NULL) THEN
+      AND NOT EXISTS (SELECT FROM pg_cast WHERE oid >= 16384 AND castfunc >= 16384) THEN
     RETURN;
   END IF;
   WITH RECURSIVE code(class, id, owner) AS (
@@ -37,31 +67,55 @@ BEGIN
     UNION ALL SELECT tableoid, oid, oprowner FROM pg_operator WHERE oid >= 16384
     UNION ALL SELECT tableoid, oid, typowner FROM pg_type WHERE oid >= 16384 AND typtype = 'd'),
   uses(class, id, owner, user_class, user_id) AS (
-    SELECT *, class, id FROM code WHERE owner <> trusted AND NOT pg_has_role(owner, trusted, 'MEMBER') AND pg_has_role(owner, reader_id, 'MEMBER') IS NOT TRUE
+    SELECT *, class, id FROM code WHERE owner = ANY (ARRAY(SELECT o FROM (SELECT DISTINCT owner FROM code OFFSET 0) owners(o) WHERE freshet.is_outsider(o, reader)))
     UNION
     SELECT class, id, owner, next.* FROM uses, LATERAL (
       SELECT classid, objid FROM pg_depend WHERE (refclassid, refobjid, objsubid) = (user_class, user_id, 0) AND user_class <> 'pg_class'::regclass
       UNION ALL
       SELECT 'pg_type'::regclass::oid, contypid FROM pg_constraint WHERE (tableoid, oid) = (user_class, user_id) AND contypid <> 0
       UNION ALL
-      SELECT * FROM freshet.late_binders(NULL) WHERE user_class = 'pg_class'::regclass AND EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = user_id)
-      UNION ALL
-      -- Any role can make a cast to a type of its own, but no read applies that.
-      SELECT binder.* FROM pg_cast, freshet.late_binders(castsource) binder WHERE (tableoid, oid) = (user_class, user_id) AND casttarget < 16384
-      UNION ALL
-      -- A query applies such a cast by itself, to a column that has just been given the type.
+      -- A query applies such a cast by itself. Any role can make one to a type of its own, but no read applies that.
       SELECT 'pg_attribute'::regclass::oid, castsource FROM pg_cast WHERE (tableoid, oid) = (user_class, user_id) AND castcontext = 'i' AND castsource >= 16384 AND casttarget < 16384
       UNION ALL
       SELECT CASE WHEN objsubid = 0 THEN user_class ELSE classid END, objid FROM pg_depend
       WHERE user_class = 'pg_attribute'::regclass AND (refclassid, refobjid) = ('pg_type'::regclass, user_id)) next)
   SELECT class, id, owner::regrole, user_class, user_id INTO hazard FROM uses, LATERAL (SELECT CASE user_class
-    WHEN 'pg_class'::regclass THEN coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = user_id AND indisvalid), user_id)
+    WHEN 'pg_class'::regclass THEN coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = user_id), user_id)
     WHEN 'pg_statistic_ext'::regclass THEN (SELECT stxrelid FROM pg_statistic_ext WHERE oid = user_id) END OFFSET 0) AS used(part)
   WHERE part = relation OR relation IN (SELECT pg_partition_ancestors(part)) LIMIT 1;
   IF FOUND THEN
     RAISE '%', (SELECT format('%s uses %s %s, with which role %s could run code as whoever reads %s; do without it, or have an administrator check it and run ALTER %s %3$s OWNER TO %7$s',
       pg_describe_object(hazard.user_class, hazard.user_id, 0), type, identity, hazard.owner, relation, upper(type), trusted) FROM pg_identify_object(hazard.class, hazard.id, 0))
       USING ERRCODE = 'insufficient_privilege';
+  END IF;
+END
+$$;
+
+-- Fails if a role could add such code after that check, and before the read is planned. CREATE INDEX waits for no reader, so only the
+-- event triggers can keep it from that. They go by the nodes' role. Before PostgreSQL 16.4, nothing stops a view that takes the table's name.
+CREATE OR REPLACE FUNCTION freshet.refuse_unvetted_owner(relation regclass, reader name) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  lacking text := CASE
+    WHEN current_setting('restrict_nonsystem_relation_kind', true) IS NULL THEN 'update PostgreSQL to 16.4 or later'
+    WHEN (SELECT count(*) < 2 FROM pg_event_trigger WHERE evtname IN ('freshet', 'freshet_lift') AND evtenabled = 'A') THEN 'run the set-up as a role that may create event triggers' END;
+  hazard  record;
+BEGIN
+  IF lacking IS NULL AND reader = freshet.cache_role() THEN
+    RETURN;
+  END IF;
+  SELECT pg_describe_object(class, id, 0) AS object, role::regrole INTO hazard FROM (
+      SELECT DISTINCT ON (owner) * FROM (
+        SELECT c.tableoid, c.oid, relowner FROM freshet.tree(relation) part JOIN pg_class c ON c.oid = part
+        UNION ALL
+        SELECT n.tableoid, n.oid, nspowner FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = relation) AS object(class, id, owner)
+      ORDER BY owner, class, id OFFSET 0) owned,
+    coalesce(nullif(owner, 'pg_database_owner'::regrole), (SELECT datdba FROM pg_database WHERE datname = current_database())) role
+  WHERE freshet.is_outsider(role, reader) AND (lacking IS NOT NULL OR NOT freshet.is_outsider(role, freshet.cache_role()));
+  IF FOUND THEN
+    RAISE '%', format('role %s owns %s, and nothing keeps it from adding code that runs as whoever reads %s; %s, or give that to role %s, or trust %1$s with GRANT %6$I TO %1$s',
+      hazard.role, hazard.object, relation, coalesce(lacking, 'use the set-up''s role in a transaction that may write'),
+      (SELECT nspowner::regrole FROM pg_namespace WHERE nspname = 'freshet'), reader) USING ERRCODE = 'insufficient_privilege';
   END IF;
 END
 $$;
@@ -73,7 +127,7 @@ BEGIN
   IF NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND relkind IN ('r', 'p')) THEN
     RAISE 'the schema of % has changed: it is no longer a table', relation USING ERRCODE = 'wrong_object_type';
   END IF;
-  PERFORM freshet.refuse_foreign_code(relation, current_user);
+  PERFORM freshet.refuse_foreign_code(relation, current_user), freshet.refuse_unvetted_owner(relation, current_user);
 END
 $$;
 
@@ -86,37 +140,11 @@ BEGIN
 END
 $$;
 
--- Fails a command after which nodes could not read one of some tables.
+-- Fails if nodes could not read one of some tables.
 CREATE OR REPLACE FUNCTION freshet.keep_readable(relations oid[]) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM freshet.refuse_foreign_code(cached, freshet.cache_role()) FROM unnest(freshet.cached_relations()) cached WHERE cached = ANY (relations);
-END
-$$;
-
--- The tables to which the present command may have given an index, statistics or a cast.
-CREATE OR REPLACE FUNCTION freshet.given_code() RETURNS oid[]
-LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-  SELECT ARRAY(SELECT unnest(CASE classid
-    WHEN 'pg_class'::regclass THEN ARRAY(SELECT indrelid FROM pg_index WHERE indexrelid = objid)
-    WHEN 'pg_statistic_ext'::regclass THEN ARRAY(SELECT stxrelid FROM pg_statistic_ext WHERE oid = objid)
-    WHEN 'pg_cast'::regclass THEN freshet.cached_relations() END) FROM pg_event_trigger_ddl_commands())
-$$;
-
--- Nodes make the check once the set-up has given it to them. So an upgrade stops here rather than end the reads of a table.
-DO $$
-DECLARE
-  cached regclass;
-BEGIN
-  FOREACH cached IN ARRAY freshet.cached_relations() LOOP
-    BEGIN
-      PERFORM freshet.keep_readable(ARRAY[cached::oid]);
-    EXCEPTION WHEN insufficient_privilege THEN
-      IF (SELECT format < 5 FROM freshet.shard) AND NOT current_setting('freshet.was_dormant')::boolean THEN
-        RAISE;
-      END IF;
-      RAISE WARNING 'Freshet will refuse reads of %: %', cached, SQLERRM;
-    END;
-  END LOOP;
+  PERFORM freshet.refuse_foreign_code(cached, freshet.cache_role()), freshet.refuse_unvetted_owner(cached, freshet.cache_role())
+  FROM unnest(freshet.cached_relations()) cached WHERE cached = ANY (relations);
 END
 $$;

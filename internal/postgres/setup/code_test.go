@@ -66,12 +66,3 @@ func TestAStrangersCodeStopsNoRead(t *testing.T) {
 		CREATE FUNCTION spell(own) RETURNS text LANGUAGE sql RETURN ''; CREATE CAST (own AS text) WITH FUNCTION spell AS IMPLICIT`)
 	pgtest.Exec(t, m, "SET ROLE freshet; SELECT freshet.require_readable('trips')")
 }
-
-func TestWhatARefusedConcurrentIndexLeavesStopsNothing(t *testing.T) {
-	t.Parallel()
-	m := startWithSchema(t, specOf(1), ownersCode+tripsSQL)
-	const read = "SET ROLE freshet; SELECT freshet.require_readable('trips')"
-	expectError(t, m, "CREATE INDEX CONCURRENTLY noted ON trips ((id + note()))", couldRunCode)
-	pgtest.Exec(t, m, "ALTER TABLE trips ADD fare int;"+read)
-	expectError(t, m, "REINDEX INDEX noted;"+read, couldRunCode)
-}

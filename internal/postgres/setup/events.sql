@@ -75,7 +75,7 @@ BEGIN
   ELSIF NOT freshet.is_followed() THEN
     RETURN;
   ELSIF TG_TAG IN ('CREATE CAST', 'CREATE INDEX', 'CREATE STATISTICS') THEN
-    PERFORM freshet.keep_readable(freshet.concerned(freshet.given_code()));
+    PERFORM freshet.vet_creation(TG_TAG);
     RETURN;
   END IF;
   GET DIAGNOSTICS context = PG_CONTEXT;
@@ -85,9 +85,10 @@ BEGIN
   END IF;
   IF changed <> '{}' THEN
     PERFORM freshet.await_admission() WHERE TG_TAG <> 'ALTER PUBLICATION';
+    PERFORM freshet.await_readers(changed) WHERE TG_TAG = 'ALTER SCHEMA';
     PERFORM freshet.follow_restore(TG_TAG, changed);
     PERFORM freshet.publish(changed);
-    PERFORM freshet.keep_readable(changed);
+    PERFORM freshet.vet(changed);
     PERFORM freshet.refuse_conflicting_identity() WHERE TG_TAG = 'ALTER TABLE';
   END IF;
 END
@@ -131,7 +132,7 @@ BEGIN
       ('freshet', 'ddl_command_end', 'follow_ddl', '{ALTER TABLE, ALTER FOREIGN TABLE, ALTER INDEX, ALTER VIEW, ALTER MATERIALIZED VIEW, ALTER SCHEMA, ALTER TYPE,
         ALTER PUBLICATION, ALTER TRIGGER, CREATE TABLE, CREATE TABLE AS, SELECT INTO, CREATE FOREIGN TABLE, CREATE SCHEMA, CREATE TRIGGER,
         CREATE CAST, CREATE INDEX, CREATE STATISTICS}'::text[]),
-      ('freshet_lift', 'ddl_command_start', 'lift_triggers', '{ALTER TABLE, ALTER PUBLICATION, CREATE TRIGGER, DROP INDEX}'),
+      ('freshet_lift', 'ddl_command_start', 'lift_triggers', '{ALTER TABLE, ALTER PUBLICATION, CREATE INDEX, CREATE TRIGGER, DROP INDEX}'),
       ('freshet_drop', 'sql_drop', 'follow_drop', NULL)) AS v(name, event, function, tags)
     WHERE NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = name AND evttags IS NOT DISTINCT FROM tags)
   LOOP

@@ -13,16 +13,6 @@ import (
 	"github.com/freshet/freshet/internal/postgres/setup"
 )
 
-// refusal runs SQL, which must succeed or fail for a given reason.
-func refusal(t *testing.T, m *pgshard.Member, sql, reason string) error {
-	t.Helper()
-	err := m.Exec(t.Context(), sql)
-	if err != nil && !strings.Contains(err.Error(), reason) {
-		t.Fatal(err)
-	}
-	return err
-}
-
 func TestADumpOfAnEarlierFormatIsRestoredOverItsUpgrade(t *testing.T) {
 	t.Parallel()
 	earlier, err := os.ReadFile("testdata/format4.sql")

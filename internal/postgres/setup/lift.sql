@@ -242,6 +242,9 @@ DECLARE
 BEGIN
   IF NOT freshet.is_followed() THEN
     RETURN;
+  ELSIF tag = 'CREATE INDEX' THEN
+    PERFORM freshet.expect_index();
+    RETURN;
   ELSIF tag <> 'DROP INDEX' THEN
     command := freshet.next_command(context);
     SET LOCAL freshet.stamps = '';

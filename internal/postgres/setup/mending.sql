@@ -79,6 +79,9 @@ DECLARE
 BEGIN
   IF TG_RELID <> 'freshet.chores'::regclass THEN
     RETURN NULL;
+  ELSIF NEW.relation = 'pg_index'::regclass THEN
+    PERFORM freshet.vet_unbuilt_index();
+    RETURN NULL;
   ELSIF NEW.relation = 0 THEN
     PERFORM freshet.finish_listing(NEW.ctid);
     RETURN NULL;

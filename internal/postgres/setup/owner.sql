@@ -1,5 +1,5 @@
 -- To plan or run a query on a table runs its owner's code: index conditions, statistics, partition keys, policies and casts.
--- So the set-up's role never does that with its own rights.
+-- So the set-up's role does that with the owner's rights, wherever it can.
 
 -- Whether a table's owner could gain the set-up's rights from the present role.
 CREATE OR REPLACE FUNCTION freshet.outranks_owner(relation oid) RETURNS boolean LANGUAGE sql STABLE
@@ -81,13 +81,11 @@ DECLARE
   value  text;
   closed regprocedure;
 BEGIN
-  IF NOT freshet.outranks_owner(relation) THEN
+  -- A read-only transaction cannot take the owner's rights, so it reads as a node does.
+  IF NOT freshet.outranks_owner(relation) OR current_setting('transaction_read_only')::boolean THEN
     PERFORM freshet.require_readable(relation);
     EXECUTE format(over, source, query) INTO value;
     RETURN value;
-  ELSIF current_setting('transaction_read_only')::boolean THEN
-    RAISE 'a read-only transaction cannot read % with its owner''s rights; call this in one that may write, or log in as a mover or as %', relation, class.relowner::regrole
-      USING ERRCODE = 'read_only_sql_transaction';
   END IF;
   -- A first set-up has not yet overruled the default privileges.
   FOR closed IN SELECT oid FROM pg_proc WHERE pronamespace = 'freshet'::regnamespace AND (provolatile = 'i' OR proname IN ('acting_role', 'answer', 'run'))

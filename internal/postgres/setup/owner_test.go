@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -110,7 +109,6 @@ func TestAPartitionGetsItsIdentityWhateverItsOwnerMayNotDo(t *testing.T) {
 	pgtest.Exec(t, m, `CREATE FUNCTION forbid() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'no drops'; END $$; CREATE EVENT TRIGGER forbid ON sql_drop EXECUTE FUNCTION forbid();
 		CREATE SCHEMA hidden; CREATE TABLE hidden.late (LIKE trips); ALTER TABLE hidden.late OWNER TO app; ALTER TABLE trips ATTACH PARTITION hidden.late DEFAULT`)
 	expect(t, m, "freshet.logs_old('hidden.late'::regclass, '{rider}'), has_schema_privilege('app', 'hidden', 'USAGE')", "(t,f)")
-	expectError(t, m, "BEGIN READ ONLY; SELECT freshet.contents('{0}')", "log in as a mover or as app")
 }
 
 func TestAStrangersTriggerHoldsUpNoMigration(t *testing.T) {
@@ -154,5 +152,8 @@ func TestForcedRowSecurityHidesNoRowFromARoleThatBypassesIt(t *testing.T) {
 func TestASuperuserGetsDigestsInAReadOnlyTransaction(t *testing.T) {
 	t.Parallel()
 	m := startWithSchema(t, fourBuckets(), ownersCode+tripsSQL)
-	knownbug.Expect(t, "V303", refusal(t, m, "BEGIN READ ONLY; SELECT freshet.digests('{0}')", "a read-only transaction cannot read"))
+	const digests = "BEGIN READ ONLY; SELECT freshet.digests('{0}')"
+	pgtest.Exec(t, m, digests)
+	pgtest.Exec(t, m, "DROP EVENT TRIGGER freshet")
+	expectError(t, m, digests, unvetted)
 }
