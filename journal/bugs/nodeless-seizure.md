@@ -20,7 +20,7 @@ One SQL function as the only judge was considered. Nodes also know what they saw
 **A wrong guess:** a position that was taken after a restored dump could be vouched for. Until the first write the database has no note of where the restore ended, so every second query got `ErrWriteLost`. Such a query shows only the dump's rows, and now takes no position.
 
 ## Cost
-The question after each query reads up to 15 notes. Each process asks every primary once in 2 s while it has queries. At 0 with no node, a reader from before a crash gets `ErrWriteLost` once.
+The question after each query reads up to 15 notes. In one run of each on a busy machine, a session's read took 0.93 ms, and 0.32 ms before. Each process asks every primary once in 2 s while it has queries. At 0 with no node, a reader from before a crash gets `ErrWriteLost` once.
 
 ## Test
 `TestWithNoNodeASeizureIsToldFromAMove`, `TestWithNoNodeARestartIsToldFromARestore`, `TestWithNoNodeARestoredDumpIsReported` and `TestAtZeroAnOlderSetUpOrNoneStopsNoQuery`.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/freshettest"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/rollout"
 )
@@ -155,4 +156,20 @@ func TestAtZeroAnOlderSetUpOrNoneStopsNoQuery(t *testing.T) {
 	s.exec("SET session_replication_role = replica; DROP SCHEMA freshet CASCADE")
 	a.gets(s, "1 1", "")
 	a.gets(s, "lost 1 1", sessions...)
+}
+
+func TestWithNoNodeACrashIsNoLoss(t *testing.T) {
+	t.Parallel()
+	a := withNoNode(t, solo)
+	s := a.shards[0]
+	sessions := a.sessions(s, 1)
+	s.Primary().Kill()
+	check(t, s.Primary().Start(t.Context()))
+	a.gets(s, "1 1", sessions[0])
+	var got string
+	eventually(t, func() (err error) {
+		got, _, err = a.read(s, sessions[1])
+		return err
+	})
+	knownbug.Expect(t, "nodeless-crash", knownbug.ByChance(complain(got == "1", "the reader got %s", got)))
 }
