@@ -14,11 +14,18 @@ If a shard still owns a bucket after a node has heard of another's later claim, 
 
 A test then showed the same with no node running, or a frozen one. So a take also records a digest of each bucket's rows, and nodes compare that with the release that it seems to follow.
 
+A restore that undoes several moves makes the second release at a lower epoch, so the take follows from no release that any shard shows. Nodes now count that as two owners too, unless the rows are the same,
+or they remember that release as another shard's. Stale facts look alike, so the bucket is refused until every shard has answered since the take was seen.
+
+A receipt that names its shard would need no memory. It has no bit to spare, and to take ten from the rows' digest would weaken the check of every copy, so that was not built.
+
 ## Cost
 Writes that the move did carry are reported too. The write is still acknowledged.
-If no node saw both claims, it is reported only if the take compared rows, and the second release has the first one's epoch, as when the restore undid just that move.
-Otherwise the claims look like those of a bucket that went by way of a shard which has since been removed. To tell those apart, a receipt would have to name its shard. That was not built.
+If a bucket went by way of a shard that has been removed, and nothing remembers that, as when a node without etcd restarts, tokens from before its first move get `LOST`.
+
+## Still open
+No node saw both claims, and either the take compared no rows and the second release has the first one's epoch, or the bucket has moved on again. The shards' records are then those of ordinary moves.
 
 ## Test
-`TestAWriteToAMovedBucketIsReportedThoughAnUnseenRestoreUndidTwoMoves` is expected to fail.
-`TestAWriteToAMovedBucketOnARestoredShardIsReported` and `TestAWriteToAMovedBucketIsReportedThoughNoNodeSawTheRestore` fail without the fix.
+`TestAWriteToAMovedBucketOnARestoredShardIsReported`, `TestAWriteToAMovedBucketIsReportedThoughNoNodeSawTheRestore` and `TestAWriteToAMovedBucketIsReportedThoughAnUnseenRestoreUndidTwoMoves` fail without their fixes.
+`TestAWriteToAMovedBucketIsReportedThoughTheTakeComparedNoRows` is expected to fail.

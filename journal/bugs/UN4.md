@@ -36,15 +36,17 @@ A sound one must tie the take to the release that was seen.
 `TestAWriteThatIsLostBetweenTwoReleasesOfItsBucketIsReported` has the history above. Its check after a rebuilt shard's removal was expected to fail, and passes.
 `TestRebuildingAnEmptiedShardChangesNoReportOfALoss` expected a lone node's false `LOST`, and passes. It and `TestAWriteThatWasMovedIsNotReportedWhileItsRebuiltShardIsListed` require the true ones.
 
-## Still open: a server that stops just after the move
+## A server that stops just after the move
 CI found it: the lone node of `TestRebuildingAnEmptiedShardChangesNoReportOfALoss` gave a false `LOST` under `-race`. Its log has the take, the release 1 ms later, and the server's end 85 ms after that.
 
 A hand-over counts once the node has seen the release and the take, and the shard has answered with its old log after both. The test took a session's read for proof of that.
 But that read waits only for an answer after the take, and for none if the write has settled. CI's log does not show which of the two let it through.
 With a settled write the alarm came in 13 of 13 runs. Three were traced. In each, the shard's last answer was 130 to 370 ms older than the node's latest facts of either shard.
 
-No fix was tried. Without that answer, the epochs are what they would be if the rebuilt server had released again and that release had been taken, which is the true loss under "A fix that was wrong".
-A node that missed the release cannot know. One that saw both steps, as in CI, might compare the two claims' `Rows`, where both are known. Nobody has checked that this hides no loss.
+Without that answer, the epochs are what they would be if the rebuilt server had released again and that release had been taken, which is the true loss under "A fix that was wrong".
+But both claims have a digest of the bucket's rows. If those are equal, the take has the very rows of the release that was seen, so the hand-over now counts at once. In the true loss they differ.
 
-The test now waits for both steps in the node's log, and then for the true `LOST`, which needs a later answer from the shard. Its checks are the same, and it has a settled write too.
-`TestAMovedWriteIsNotReportedIfItsShardIsRebuiltAtOnce` does not wait. It requires the true `LOST`, and expects the false one by chance.
+`TestAMovedWriteIsNotReportedIfItsShardIsRebuiltAtOnce` fails without that.
+
+## Still open: no node saw the release
+The rebuilt server keeps nothing of it, so nothing tells the two histories apart, and a doubt gives `LOST`. `TestAMovedWriteIsNotReportedThoughNoNodeSawItsRelease` is expected to fail.

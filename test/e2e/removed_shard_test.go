@@ -179,6 +179,18 @@ func TestAMovedWriteIsNotReportedIfItsShardIsRebuiltAtOnce(t *testing.T) {
 	c.move()
 	c.rebuild()
 	c.isToldOnce(c.loser, "trips:1", tripRow(1, 0))
+	c.reads(c.resume(c.survivor).Get, "trips:3", tripRow(3, 1))
+}
+
+func TestAMovedWriteIsNotReportedThoughNoNodeSawItsRelease(t *testing.T) {
+	t.Parallel()
+	c := prepareHandOver(t, 1)
+	c.nodes[0].Pause()
+	c.shards[0].asMover("UPDATE trips SET rev = 1 WHERE id = 3")
+	c.shards[0].exec(c.shards[1].release("{1,3}"))
+	wipe := c.wipe
+	c.wipe = func() { wipe(); c.nodes[0].Resume() }
+	c.rebuild()
 	row, err := c.answer(c.resume(c.survivor).Get, "trips:3")
 	if !errors.Is(err, freshet.ErrWriteLost) && (err != nil || string(row) != tripRow(3, 1)) {
 		t.Fatalf("got %s (%v), want the moved row", row, err)

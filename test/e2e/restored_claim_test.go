@@ -89,5 +89,19 @@ func TestAWriteToAMovedBucketIsReportedThoughAnUnseenRestoreUndidTwoMoves(t *tes
 	old.release("{0, 2}")
 	c.start(1)
 	c.follows("trips:4", tripRow(4, 0))
+	c.isToldOnce(loser, "trips:4", tripRow(4, 0))
+}
+
+func TestAWriteToAMovedBucketIsReportedThoughTheTakeComparedNoRows(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, layout{shards: 2, settings: fourBuckets})
+	old, owner := c.shards[0], c.shards[1]
+	restore := old.snapshot(old.Primary())
+	owner.exec("SET freshet.check_rows = off;" + old.release("{0}"))
+	restore()
+	loser := c.tokenOf(old.Primary(), 4, 1)
+	old.release("{0}")
+	c.start(1)
+	c.follows("trips:4", tripRow(4, 0))
 	knownbug.Expect(t, "L302", c.untold(c.resume(loser), "trips:4"))
 }

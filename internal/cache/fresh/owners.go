@@ -13,23 +13,33 @@ import (
 type Doubt string
 
 const (
-	wentBack     Doubt = "they have been released since this shard's claim, so it may have been restored"
-	rivalUnheard Doubt = "a shard that was last seen to own them has not been heard"
-	neverVetted  Doubt = "no owner is remembered, and a shard that may have taken them has not been heard"
-	unwatched    Doubt = "this shard has restarted or been restored while no node followed it, and a shard that may have taken them has not been heard since"
+	wentBack       Doubt = "they have been released since this shard's claim, so it may have been restored"
+	rivalUnheard   Doubt = "a shard that was last seen to own them has not been heard"
+	neverVetted    Doubt = "no owner is remembered, and a shard that may have taken them has not been heard"
+	unwatched      Doubt = "this shard has restarted or been restored while no node followed it, and a shard that may have taken them has not been heard since"
+	releaseUnheard Doubt = "no shard has yet been heard to have released them to this one"
 )
 
 // Recall takes in what other nodes, or this one's earlier runs, have seen of the buckets. It also notices
 // what has been heard of the shards, so it should be called several times a second.
 func (k *Knowledge) Recall(seen origin.Owners) {
 	l := k.Layout()
-	if _, grown := l.Owners.Join(seen); grown || l.hasCorrections() || !slices.Equal(l.contacts, l.presentContacts()) {
+	if _, grown := l.Owners.Join(seen); grown || l.hasCorrections() || l.awaitsRelease() || !slices.Equal(l.contacts, l.presentContacts()) {
 		k.Change(func(l *Layout) {
 			l.Owners, _ = l.Owners.Join(seen)
 			l.reroute()
 			l.correctRecord()
 		})
 	}
+}
+
+func (l *Layout) awaitsRelease() bool {
+	for _, doubt := range l.Doubted {
+		if doubt == releaseUnheard {
+			return true
+		}
+	}
+	return false
 }
 
 // unheard also holds for a shard that is not set up.
@@ -69,7 +79,15 @@ func (l *Layout) vet(routes []Route, rivals map[keyspace.Bucket]keyspace.Epoch, 
 		if !r.Owned {
 			continue
 		}
-		switch doubt := l.doubt(r.Claim, seen[b], rivals[keyspace.Bucket(b)], complete); doubt {
+		doubt := l.doubt(r.Claim, seen[b], rivals[keyspace.Bucket(b)], complete)
+		if take, _ := l.Facts[r.Shard].Ownership.Claim(keyspace.Bucket(b)); l.unexplained(take, handOvers, seen[b]) {
+			if l.allHeardSince(r.Shard) {
+				seen[b].Rivalled = origin.Tenure{Shard: r.Shard, Epoch: r.Epoch}
+			} else if doubt == "" {
+				doubt = releaseUnheard
+			}
+		}
+		switch doubt {
 		case "":
 			seen[b] = seen[b].Join(origin.Owner{Served: origin.Tenure{Shard: r.Shard, Epoch: r.Epoch}})
 		case unwatched:

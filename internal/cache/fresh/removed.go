@@ -42,6 +42,9 @@ func (l *Layout) remains(id keyspace.Shard) (protocol.Remains, bool) {
 		owned := ownership.Owned()
 		r.Epoch, r.Emptied = ownership.Epoch, len(owned) == 0 && v.confirmed(v.FactsAt)
 		r.Handed = r.Emptied && !slices.ContainsFunc(ownership.Claims, func(c origin.Claim) bool { return !l.takenFrom(v, c) })
+		if len(ownership.Claims) > 0 && !slices.ContainsFunc(ownership.Claims, func(c origin.Claim) bool { return !l.rowsTaken(c) }) {
+			r.Emptied, r.Handed = true, true
+		}
 		// The release of a shard that is not silent may only be on its way.
 		if int(id) < len(l.contacts) && l.contacts[id].silent {
 			r.Abandoned = owned
@@ -59,14 +62,25 @@ func (l *Layout) takenFrom(v *View, release origin.Claim) bool {
 	return r != nil && r.Epoch > release.Epoch && v.confirmed(l.View(r.Shard).FactsAt)
 }
 
+// rowsTaken reports whether the very rows of a release have been taken. That needs no further answer from its shard.
+func (l *Layout) rowsTaken(release origin.Claim) bool {
+	r := l.Route(release.Bucket)
+	if r == nil || release.Owned || release.Rows == 0 {
+		return false
+	}
+	take, _ := l.Facts[r.Shard].Ownership.Claim(release.Bucket)
+	return take.Epoch == release.Epoch+1 && take.Rows == release.Rows
+}
+
 // Present returns the account of a shard that is in the store, and whether it is fit to replace etcd's.
 func (l *Layout) Present(id keyspace.Shard) (account protocol.Remains, sure bool) {
-	if v := l.View(id); v == nil || unheard(l.Facts[id]) || !v.confirmed(v.FactsAt) || v.Lineage.Recalling() {
+	v := l.View(id)
+	if v == nil || unheard(l.Facts[id]) || v.Lineage.Recalling() {
 		return protocol.Remains{}, false
 	}
 	account, sure = l.remains(id)
 	account.Abandoned, account.Buckets = nil, 0 // A silent shard may yet answer.
-	return account, sure
+	return account, sure && (account.Handed || v.confirmed(v.FactsAt))
 }
 
 // Removed returns the accounts of the shards that the node saw leave, and that cannot have come back.

@@ -52,7 +52,7 @@ func (l *Layout) handOvers() handOvers {
 			continue
 		}
 		for _, c := range facts.Ownership.Claims {
-			if !c.Owned && c.Rows != 0 {
+			if !c.Owned {
 				all[origin.Claim{Bucket: c.Bucket, Epoch: c.Epoch + 1, Owned: true}] = c.Rows
 			}
 		}
@@ -60,9 +60,45 @@ func (l *Layout) handOvers() handOvers {
 	return all
 }
 
+func (all handOvers) before(c origin.Claim) (released origin.RowsDigest, found bool) {
+	released, found = all[origin.Claim{Bucket: c.Bucket, Epoch: c.Epoch, Owned: c.Owned}]
+	return released, found
+}
+
 func (all handOvers) belie(c origin.Claim) bool {
-	released, found := all[origin.Claim{Bucket: c.Bucket, Epoch: c.Epoch, Owned: c.Owned}]
-	return found && c.Rows != 0 && c.Rows != released
+	released, _ := all.before(c)
+	return released != 0 && c.Rows != 0 && c.Rows != released
+}
+
+// unexplained reports whether a take follows from no release, while another shard shows an earlier one of other rows:
+//
+//  1. Shard 0 releases a bucket at epoch 3, after another at epoch 2. Shard 1 takes it.
+//  2. Shard 0 is restored to before both, takes a write to the bucket, and releases it at epoch 2.
+//
+// The bucket may instead have gone by way of a shard that has since been removed, but only the memory of that release shows it.
+func (l *Layout) unexplained(take origin.Claim, all handOvers, seen origin.Owner) (found bool) {
+	if _, follows := all.before(take); follows || take.Epoch == origin.FirstEpoch || seen.Unearned().Epoch >= take.Epoch {
+		return false
+	}
+	for id, facts := range l.Facts {
+		c, had := facts.Ownership.Claim(take.Bucket)
+		switch {
+		case unheard(facts) || l.contacts[id].silent:
+			return false
+		case !had || c == take:
+		case c.Owned || c.Epoch >= take.Epoch:
+			return false
+		case c.Epoch > origin.FirstEpoch && (c.Rows == 0 || c.Rows != take.Rows):
+			found = found || seen.Released.Epoch < take.Epoch-1 || seen.Released == origin.Tenure{Shard: keyspace.Shard(id), Epoch: take.Epoch - 1}
+		}
+	}
+	return found
+}
+
+// allHeardSince reports whether the node's facts of every shard held after it learned those of one.
+func (l *Layout) allHeardSince(id keyspace.Shard) bool {
+	since := l.View(id).FactsAt
+	return !slices.ContainsFunc(l.Shards, func(s *Shard) bool { return s.Load().Horizon <= since })
 }
 
 // noteSeizures also lists the buckets that are served under a claim from before their last release.
