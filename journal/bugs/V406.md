@@ -1,4 +1,4 @@
-# V406: One table's restore was silent in three set-ups (open with no event triggers)
+# V406: One table's restore was silent in three set-ups (open during the restore)
 
 ## Found by
 An independent tester (a model), on real processes.
@@ -12,10 +12,23 @@ The only sign was a trigger of Freshet's that the dump brought, and `freshet.pub
 ## Fix
 The event trigger also notes a partition that is attached in a session with a dump's settings. That comes before its rows.
 
-With no event trigger, nothing runs in that session. The catalog is then the same as after a new partition or a table that a migration has filled, unless the names of earlier ones are kept. That was not built.
+With no event trigger, nothing runs in that session. So each primary key now has a comment, its *birthmark*, with its table's name and oid. A dump carries that to a table with another oid.
+Nodes refuse such a table, and `freshet.publish()` notes the restore and renews the mark.
+
+| Option | Verdict |
+| --- | --- |
+| Remember each partition's name and oid | A partition that is filled and then renamed would look the same, and give a false `LOST`. |
+| Mark a trigger | There is none under `interlock: off`. |
+| Mark the table, a column or an index | Users comment on those, and `LIKE ... INCLUDING ALL` copies the last two. |
+| Tell a whole database's restore by the parent's own mark | Built first. It missed [R501](R501.md). The mark now has the oid of `freshet.shard`. |
+
+## Still open
+The comment comes after the rows. Until then a restored partition is like a new one that is being loaded, so a session that reads it is not told. To refuse every partition whose name is reused would end that, but would stop the whole table for those who recycle partitions.
+With no event triggers, a restore that leaves out the comment is not reported, unless it brings a whole table's triggers. That includes `pg_restore -t`, `--no-comments`, a key with a user's comment, and a dump that is older than the marks or than schema `freshet`.
 
 ## Cost
-A needless alarm after an archived partition's dump is loaded.
+A needless alarm after an archived partition's dump is loaded. A comment on each primary key, and one more look-up for each relation in a fingerprint.
 
 ## Test
-`TestADumpOfOnePartitionIsReported` fails without the fix. `TestADumpOfOnePartitionIsReportedWithNoEventTrigger` is expected to fail.
+`TestADumpOfOnePartitionIsReported` and `TestADumpOfOneTableOrPartitionIsReportedWithNoEventTrigger` fail without their fixes. `TestNeitherAMigrationNorAWholeDumpPassesForAPartitionsRestore` has what must give no alarm.
+`TestASessionThatReadsDuringAPartitionsRestoreIsToldWithNoEventTrigger` is expected to fail.

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgbin"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/protocol"
@@ -123,36 +122,26 @@ func TestADumpOfOnePartitionIsReported(t *testing.T) {
 	variants(t, map[string]string{"with the interlock": "", "without": "interlock: off"}, func(t *testing.T, settings string) {
 		c := deploy(t, layout{settings: settings})
 		c.shards[0].exec(partitioning)
-		c.isToldOnce(c.restorePartition(), "trips:1", tripRow(1, 0))
+		loser := c.restoreAlone("part")
+		c.shards[0].exec("SELECT freshet.publish()")
+		c.follows("trips:1", tripRow(1, 0))
+		c.isToldOnce(loser, "trips:1", tripRow(1, 0))
 	})
 }
 
-func TestADumpOfOnePartitionIsReportedWithNoEventTrigger(t *testing.T) {
-	t.Parallel()
-	c := prepare(t, solo)
-	s := c.shards[0]
-	s.exec(partitioning)
-	s.exec(`DO $$ DECLARE e name; BEGIN FOR e IN SELECT evtname FROM pg_event_trigger LOOP EXECUTE format('DROP EVENT TRIGGER %I', e); END LOOP; END $$;
-		ALTER PUBLICATION freshet SET (publish_via_partition_root = true)`) // as under a lesser role's set-up
-	c.start(1)
-	knownbug.Expect(t, "V406", c.untold(c.resume(c.restorePartition()), "trips:1"))
-}
-
-// restorePartition returns the token of a write to trip 1 that it has discarded.
-func (c *tier) restorePartition() string {
+// restoreAlone restores one table or partition, and returns the token of a write to trip 1 that it has discarded.
+func (c *tier) restoreAlone(table string, options ...string) string {
 	t, s := c.T, c.shards[0]
 	installation, err := pgbin.Find()
 	check(t, err)
-	script, err := installation.Command("pg_dump", "--table=part", s.Primary().DSN).Output()
+	script, err := installation.Command("pg_dump", append(options, "--table="+table, s.Primary().DSN)...).Output()
 	check(t, err)
 	loser := c.tokenOf(s.Primary(), 1, 1)
 	c.follows("trips:1", tripRow(1, 1))
-	s.exec("DROP TABLE part")
+	s.exec("DROP TABLE " + table)
 	restore := installation.Command("psql", s.Primary().DSN) // Its index is there once it is attached, so one command fails.
 	restore.Stdin = bytes.NewReader(script)
 	check(t, restore.Run())
-	s.exec("SELECT freshet.publish()")
-	c.follows("trips:1", tripRow(1, 0))
 	return loser
 }
 

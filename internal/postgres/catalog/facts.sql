@@ -52,13 +52,17 @@ WITH RECURSIVE
         AND objid = (SELECT CASE WHEN typrelid = 0 THEN oid ELSE typrelid END FROM pg_type WHERE oid = used.oid)
       OFFSET 0) d),
   facts(kind, hash, body, epoch) AS (
-    SELECT 'relations', hash_record_extended(r, coalesce(l.listing::text::bigint, 0)), to_json(f), NULL::bigint FROM relations r
+    SELECT 'relations', hash_record_extended(r, coalesce(l.listing::text::bigint, 0) # -(b.restored IS TRUE)::integer), to_json(f), NULL::bigint FROM relations r
     LEFT JOIN LATERAL (
       SELECT coalesce((SELECT xmin FROM pg_publication_rel WHERE prrelid = r.oid AND prqual IS NULL AND prattrs IS NULL
           AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'freshet_partitions')),
         (SELECT xmin FROM pg_proc WHERE proname = concat('unlisted_', r.oid)::name AND pronamespace = to_regnamespace('freshet') LIMIT 1)) AS listing
-      WHERE r.partition AND {{listing}} OFFSET 0) l ON true,
-    LATERAL (SELECT r.*, l.*) f
+      WHERE r.partition AND {{listing}} OFFSET 0) l ON true
+    LEFT JOIN LATERAL ( -- See freshet.birthmark_start.
+      SELECT CASE WHEN split_part(description, ' ', -1) <> r.oid::text THEN description ^@ format('Freshet %s knows %s as ',
+        (SELECT oid FROM pg_class WHERE relname = 'shard' AND relnamespace = to_regnamespace('freshet')), r.name) END AS restored
+      FROM pg_description WHERE objoid = r.key_oid AND classoid = 'pg_constraint'::regclass AND {{listing}} OFFSET 0) b ON true,
+    LATERAL (SELECT r.*, l.*, b.*) f
     UNION ALL
     SELECT 'columns', hash_record_extended(f, 0), to_json(f), NULL FROM columns f
     UNION ALL

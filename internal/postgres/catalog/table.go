@@ -117,6 +117,8 @@ func checkStorage(r relationFact) error {
 		return fmt.Errorf("%s inherits from the table, and the primary key does not span the two; use partitioning, or ALTER TABLE %[1]s NO INHERIT", name)
 	case r.Link == "" && r.Partition:
 		return fmt.Errorf("%s is a partition; cache the partitioned table instead", name)
+	case r.Restored:
+		return fmt.Errorf("%s was restored from a dump, and sessions have yet to be told; run SELECT freshet.publish()", name)
 	case r.Persistence != logged:
 		return fmt.Errorf("%s is unlogged, so its changes are not streamed; run ALTER TABLE %[1]s SET LOGGED", name)
 	case r.Kind == ordinaryTable && r.Method != heapMethod:

@@ -40,6 +40,8 @@ BEGIN
     RETURN ARRAY(SELECT tgrelid FROM pg_event_trigger_ddl_commands() JOIN pg_trigger t ON (t.tableoid, t.oid) = (classid, objid)
       WHERE (tgfoid = 'freshet.interlock'::regproc OR tgname = ANY (freshet.trigger_names()))
         AND coalesce(pg_partition_root(tgrelid)::oid, tgrelid) = ANY (freshet.cached_relations()));
+  WHEN 'COMMENT' THEN
+    RETURN ARRAY(SELECT conrelid FROM pg_event_trigger_ddl_commands() JOIN pg_constraint c ON (c.tableoid, c.oid) = (classid, objid) WHERE contype = 'p');
   WHEN 'ALTER PUBLICATION' THEN
     RETURN ARRAY(
       -- Citus's alter_table_set_access_method makes a new table, and puts it in the publications of the old.
@@ -131,7 +133,7 @@ BEGIN
   FOR wanted IN SELECT * FROM (VALUES
       ('freshet', 'ddl_command_end', 'follow_ddl', '{ALTER TABLE, ALTER FOREIGN TABLE, ALTER INDEX, ALTER VIEW, ALTER MATERIALIZED VIEW, ALTER SCHEMA, ALTER TYPE,
         ALTER PUBLICATION, ALTER TRIGGER, CREATE TABLE, CREATE TABLE AS, SELECT INTO, CREATE FOREIGN TABLE, CREATE SCHEMA, CREATE TRIGGER,
-        CREATE CAST, CREATE INDEX, CREATE STATISTICS}'::text[]),
+        COMMENT, CREATE CAST, CREATE INDEX, CREATE STATISTICS}'::text[]),
       ('freshet_lift', 'ddl_command_start', 'lift_triggers', '{ALTER TABLE, ALTER PUBLICATION, CREATE INDEX, CREATE TRIGGER, DROP INDEX}'),
       ('freshet_drop', 'sql_drop', 'follow_drop', NULL)) AS v(name, event, function, tags)
     WHERE NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = name AND evttags IS NOT DISTINCT FROM tags)

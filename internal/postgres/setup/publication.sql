@@ -68,6 +68,7 @@ BEGIN
   WHERE freshet.lookups() ? prefix AND (among IS NULL OR relation = ANY (among)) GROUP BY relation;
   PERFORM freshet.mend_publication(among);
   PERFORM freshet.list_partitions(among, among IS NULL);
+  PERFORM freshet.put_birthmarks(cached, true) FROM unnest(freshet.cached_relations()) cached WHERE (among IS NULL OR cached = ANY (among)) AND EXISTS (SELECT FROM freshet.shard);
   -- Each step may have waited for another migration.
   PERFORM freshet.require_present(coalesce(among, freshet.cached_relations()));
   PERFORM freshet.end_mending(begun);

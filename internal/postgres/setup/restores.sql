@@ -13,15 +13,17 @@ CREATE OR REPLACE FUNCTION freshet.note_restore() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   EXECUTE format('COMMENT ON SEQUENCE freshet.noted IS %L', format('In database %s a table was restored at %s', freshet.run_marks() >> 21, freshet.log_end() - '0/0'));
+  -- The dump may also lack writes that a move brought, so those buckets now count as seized.
+  UPDATE freshet.released r SET digest = epoch FROM freshet.ownership o WHERE o.bucket = r.bucket AND owned AND epoch > 1 AND digest IS DISTINCT FROM epoch;
 END
 $$;
 
 -- Looks at a command that has changed some cached tables. A migration fills a table before it gives that the cached name,
--- or sets the old one aside in the same transaction. A restore makes it under that name, and brings Freshet's triggers itself.
+-- or sets the old one aside in the same transaction. A restore makes it under that name.
 CREATE OR REPLACE FUNCTION freshet.follow_restore(tag text, changed oid[]) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF tag = 'CREATE TRIGGER' OR current_query() LIKE '% ATTACH PARTITION %'
+  IF current_query() LIKE '% ATTACH PARTITION %'
       AND (current_setting('check_function_bodies'), current_setting('row_security')) = ('off', 'off') THEN -- as every dump sets them
     PERFORM freshet.note_restore();
   ELSIF tag ^@ 'ALTER' THEN
@@ -35,11 +37,38 @@ BEGIN
 END
 $$;
 
--- With no event trigger, a restored table shows by having Freshet's triggers before it is in the publication.
+-- With no event trigger, a restored table shows by having Freshet's triggers before it is in the publication, even if its dump has no birthmark.
 CREATE OR REPLACE FUNCTION freshet.find_restore(relation oid) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM freshet.note_restore() FROM pg_trigger t, pg_publication p
   WHERE NOT freshet.follows_ddl() AND tgrelid = relation AND tgname = 'freshet_insert' AND age(t.xmin) > 0 AND pubname = 'freshet' AND age(p.xmin) > 0;
+END
+$$;
+
+-- A restore may run no event trigger. So the comment of each primary key is a birthmark: this text, and then its table's oid. A dump carries
+-- that to a table with another oid. pg_upgrade keeps both, and CREATE TABLE ... LIKE copies neither. The text no longer fits
+-- if schema freshet was restored too, which nodes see for themselves, or if a migration has edited the dump to give a copy another name.
+CREATE OR REPLACE FUNCTION freshet.birthmark_start(part name) RETURNS text LANGUAGE sql STABLE
+  RETURN format('Freshet %s knows %s as ', to_regclass('freshet.shard')::oid, part);
+
+-- Notes a restore that the birthmarks of a table or its partitions show, and renews or removes them. It leaves a user's comment alone.
+CREATE OR REPLACE FUNCTION freshet.put_birthmarks(relation oid, wanted boolean) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  t record;
+BEGIN
+  FOR t IN SELECT part::regclass, owner, conname, own, mark ^@ start AND mark <> own AS restored FROM freshet.tree(relation) part,
+      LATERAL (SELECT relowner::regrole, relnamespace, freshet.birthmark_start(relname) FROM pg_class WHERE oid = part OFFSET 0) AS class(owner, schema, start),
+      LATERAL (SELECT conname, CASE WHEN wanted THEN concat(start, part) END, (SELECT description FROM pg_description WHERE (objoid, classoid) = (c.oid, c.tableoid))
+        FROM pg_constraint c WHERE conrelid = part AND contype = 'p' OFFSET 0) AS key(conname, own, mark)
+    WHERE CASE WHEN mark IS DISTINCT FROM own THEN (mark LIKE 'Freshet % knows % as %') IS NOT FALSE AND pg_has_role(owner, 'USAGE') AND has_schema_privilege(schema, 'USAGE') END
+  LOOP
+    IF t.restored THEN
+      PERFORM freshet.note_restore();
+      EXECUTE format('GRANT SELECT ON %s TO %s', t.part, t.owner); -- Nodes notice that at once, and it takes no lock.
+    END IF;
+    EXECUTE format('COMMENT ON CONSTRAINT %I ON %s IS %L', t.conname, t.part, t.own);
+  END LOOP;
 END
 $$;

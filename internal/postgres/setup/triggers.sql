@@ -229,6 +229,8 @@ BEGIN
     COMMIT;
     SET LOCAL search_path = pg_catalog, pg_temp;
   END LOOP;
+  SET LOCAL freshet.mending = on;
+  PERFORM freshet.put_birthmarks(unnest(freshet.cached_relations()), false);
   PERFORM freshet.set_name_slot(NULL);
   SET LOCAL client_min_messages = warning;
   DROP PUBLICATION IF EXISTS freshet_partitions;
