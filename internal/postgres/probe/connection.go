@@ -39,15 +39,16 @@ PREPARE freshet_snapshot AS SELECT pg_current_snapshot(), age('3'::xid);
 ` + prepareLocksSQL + prepareGlanceSQL + prepareStandbysSQL
 
 // A crash of one backend restarts the server and resets its positions, but the postmaster and its
-// start time stay. The statistics, which a crash discards, tell of it.
+// start time stay. The statistics, which a crash discards, tell of it. The clock may have been set back between
+// the two, so a run goes by their mean and not by the later one.
 //
 // A primary takes up the log at a checkpoint that has no length, written at shutdown or after
 // recovery. It stays the latest for some minutes.
 //
 // A server that found no statistics at its start had not stopped cleanly. If it replayed nothing even so, pg_resetwal has been run.
 // The start resets all statistics at one instant, where pg_stat_reset_shared() takes each kind in turn.
-const startedSQL = `SELECT (extract(epoch FROM
-  greatest(pg_postmaster_start_time(), pg_stat_get_bgwriter_stat_reset_time())) * 1000000)::bigint,
+const startedSQL = `SELECT ((extract(epoch FROM pg_postmaster_start_time()) +
+  coalesce(extract(epoch FROM pg_stat_get_bgwriter_stat_reset_time()), 0)) * 500000)::bigint,
   ` + sqltext.Booted + `, CASE WHEN redo_lsn = checkpoint_lsn THEN redo_lsn - '0/0' ELSE 0 END,
   current_setting('server_version_num'), ` + catalog.Currencies + `, pg_size_bytes(current_setting('wal_segment_size')), current_setting('wal_block_size'),
   pg_last_wal_replay_lsn() IS NULL AND pg_stat_get_bgwriter_stat_reset_time() - pg_postmaster_start_time() BETWEEN '0' AND '1 min'

@@ -195,6 +195,17 @@ func TestEveryKindOfRestartChangesStarted(t *testing.T) {
 	p.until("the crash shows", func(s origin.Sample) bool { return s.Started != second })
 }
 
+func TestACrashChangesStartedThoughTheClockHasBeenSetBack(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{})
+	shard.Exec(`ALTER FUNCTION pg_catalog.pg_postmaster_start_time RENAME TO real_start_time;
+		CREATE FUNCTION pg_catalog.pg_postmaster_start_time() RETURNS timestamptz LANGUAGE sql STABLE RETURN real_start_time() + '1 hour'`)
+	p := open(t, shard, shard.Primary())
+	first := p.take(none).Started
+	shardtest.Must(t, syscall.Kill(int(p.session.conn.PID()), syscall.SIGKILL))
+	p.until("the crash shows", func(s origin.Sample) bool { return s.Started != first })
+}
+
 func TestCancellingEndsAProbeOfAMemberThatSaysNothing(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{})
