@@ -9,6 +9,7 @@ import (
 	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/cache/monitor"
+	"github.com/freshet/freshet/internal/cache/warm"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
@@ -103,8 +104,8 @@ func (c *Cache) patch(key string, bucket keyspace.Bucket) {
 	}
 }
 
-// takeCopies stores entries from another holder, and returns how many of them the node could serve already.
-func (c *Cache) takeCopies(now clock.Instant, entries []protocol.Entry) (had int) {
+// takeCopies stores entries from another holder.
+func (c *Cache) takeCopies(now clock.Instant, entries []protocol.Entry) (taken warm.Taken) {
 	for group := range slices.Chunk(entries, memory.PrefetchKeys) {
 		var keys [memory.PrefetchKeys]string
 		for i := range group {
@@ -114,12 +115,14 @@ func (c *Cache) takeCopies(now clock.Instant, entries []protocol.Entry) (had int
 		for i := range group {
 			c.withShard(group[i].Shard, func(s *shard) {
 				if s.feed.InsertCopy(now, &group[i]) {
-					had++
+					taken.Had++
+				} else if s.feed.Predates(&group[i]) {
+					taken.Behind = true
 				}
 			})
 		}
 	}
-	return had
+	return taken
 }
 
 // wantSample asks for the monitor's fill.

@@ -154,6 +154,11 @@ func (s *Shard) InsertCopy(now clock.Instant, entry *protocol.Entry) (had bool) 
 	return false
 }
 
+// Predates reports whether a copy that the node lacks is from before all that the fence lets pass.
+func (s *Shard) Predates(entry *protocol.Entry) bool {
+	return entry.Lower < max(s.fence.from, s.fence.lapsed) && !s.Tracks(entry.Key)
+}
+
 // Tracks reports whether a key has an entry that is Tracked, so that all it can lack is a newer proof.
 func (s *Shard) Tracks(key string) bool {
 	ref, ok := s.memory.Peek([]byte(key))

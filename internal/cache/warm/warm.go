@@ -3,6 +3,7 @@
 package warm
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -20,6 +21,8 @@ const (
 	delay = 300 * time.Millisecond
 	// feedWait is how long warming waits for a shard that has no feed.
 	feedWait = 3 * time.Second
+	// lagWait is how long a scan waits for a holder whose feed is late.
+	lagWait  = 10 * time.Second
 	timeout  = 500 * time.Millisecond
 	maxTries = 3
 	// A reply ends after this many bytes, or after this many entries were looked at. Both nodes
@@ -30,6 +33,14 @@ const (
 	sampleSize, mostOfSample = 2048, 7.0 / 8
 )
 
+// Taken says what became of some copies.
+type Taken struct {
+	// Had counts those that the node could serve already.
+	Had int
+	// Behind says that some were of no use, since their holder's feed has yet to reach the start of this node's.
+	Behind bool
+}
+
 // Warmer asks for copies, and answers other nodes' requests. It is safe for concurrent use.
 type Warmer struct {
 	Self      placement.NodeID
@@ -37,8 +48,8 @@ type Warmer struct {
 	Knowledge *fresh.Knowledge
 	Memory    *memory.Memory
 	Send      func(to placement.NodeID, message protocol.Message)
-	// Take stores those copies that may be stored, and returns how many the node could serve already.
-	Take func(clock.Instant, []protocol.Entry) (had int)
+	// Take stores those copies that may be stored.
+	Take func(clock.Instant, []protocol.Entry) Taken
 	// Patch gives a row the columns that its table has gained, which it otherwise gets at its next read.
 	Patch func(key string, bucket keyspace.Bucket)
 
@@ -80,6 +91,8 @@ type transfer struct {
 	cursor protocol.Cursor
 	asked  clock.Instant
 	tries  int
+	// behindAt is when the holder's copies were first found to be behind, or zero.
+	behindAt clock.Instant
 }
 
 // Done reports whether the node has copied all that it can for the slots it holds, or has most of it anyway.
@@ -179,14 +192,22 @@ func (w *Warmer) ask(now clock.Instant, t *transfer) {
 // Replied takes a WarmReply.
 func (w *Warmer) Replied(now clock.Instant, from placement.NodeID, message protocol.Message) {
 	reply := message.WarmReply
-	had := w.Take(now, reply.Entries)
+	taken := w.Take(now, reply.Entries)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.transfers = slices.DeleteFunc(w.transfers, func(t *transfer) bool {
 		if t.id != message.Registration || t.from != from || t.cursor != reply.From {
 			return false
 		}
-		w.sample.count(len(reply.Entries), had)
+		if taken.Behind {
+			if t.behindAt = cmp.Or(t.behindAt, now); now.Sub(t.behindAt) < lagWait {
+				t.tries = 0 // Tick asks for the same again.
+				return false
+			}
+		}
+		if t.behindAt == 0 { // A repeated reply has copies that the scan itself has brought.
+			w.sample.count(len(reply.Entries), taken.Had)
+		}
 		if t.cursor, t.tries = reply.Next, 0; !reply.Done {
 			w.ask(now, t)
 			return false

@@ -23,7 +23,7 @@ func newJoiner() *joiner {
 	j.Self, j.Knowledge = "joiner", new(fresh.Knowledge)
 	j.Knowledge.Change(func(*fresh.Layout) {})
 	j.Send = func(_ placement.NodeID, ask protocol.Message) { j.asked = append(j.asked, ask) }
-	j.Take = func(clock.Instant, []protocol.Entry) int { return j.had }
+	j.Take = func(clock.Instant, []protocol.Entry) Taken { return Taken{Had: j.had} }
 	j.join()
 	return j
 }
