@@ -70,8 +70,11 @@ Half of those rows only filled the last 8 MB of log, which a scout does not sum 
 ## Not traced
 `TestGoInstallFromAGitURLDoesTheMainJob` failed once with a load average of 219: its sandbox exited as it started. The log was not kept.
 
-`TestANodeJoinsWithNoOriginRead` failed once beside a second run of all the tests. The new node turned ready with half of its entries, while a scout stood in for a late stream.
+The one failure of `TestANodeJoinsWithNoOriginRead` led to [a bug](late-holder.md).
 
 ## A wait that a scout never ends
-`TestTierNeverAcknowledgesACommit` timed out before its check in the same run, and twice more by itself. It waited for the tier's senders to close, and a scout had opened, which stays.
-The wait now leaves scouts out, so that the check covers them too. We first blamed a stall. Why the scout opens, which earlier runs did not show, was not traced.
+`TestTierNeverAcknowledgesACommit` timed out while it waited for no sender to have priority 0. The test was wrong. PostgreSQL shows 0 for any sender with no flush position. A scout never gives one, and a stream takes each back at once.
+So the wait lasted until the stream was closed, after about 20 s. By then a scout had opened, rightly, for log that no replica had.
+At 7d3f2f29's parent, autovacuum's `ANALYZE` ended that scout in both of two runs, which was the bug [Z402](Z402.md). The test had passed only by it.
+
+The wait now leaves scouts out, so the check also covers them. In both versions the commit comes when the stream has gone. A new case therefore holds one while that is open.

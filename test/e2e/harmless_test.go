@@ -75,6 +75,21 @@ func TestTierNeverAcknowledgesACommit(t *testing.T) {
 		check(t, <-acknowledged)
 		c.follows("trips:1", tripRow(1, 1))
 	})
+	t.Run("while its stream and its scout are both open", func(t *testing.T) {
+		t.Parallel()
+		const senders = "SELECT EXISTS (SELECT FROM pg_stat_replication WHERE state = 'streaming' AND application_name LIKE "
+		c := deploy(t, solo)
+		s := c.shards[0]
+		s.setRev(2, 1)
+		s.await(s.Primary(), senders+"'%:stream')")
+		s.set(s.Primary(), "synchronous_standby_names", "*")
+		s.exec("CHECKPOINT") // Commits wait only once the checkpointer has read the setting.
+		acknowledged := s.holdsCommit(write)
+		s.await(s.Primary(), senders+"'%:scout')")
+		s.set(s.Primary(), "synchronous_standby_names", "")
+		check(t, <-acknowledged)
+		c.follows("trips:1", tripRow(1, 1))
+	})
 
 	anyReplica := quorum
 	anyReplica.store.Settings = map[string]string{"synchronous_standby_names": "*"}
