@@ -16,7 +16,8 @@ That needed no command at first. Since [D203](D203.md), a server that never foll
 So when the record names an address that has been left, the node gives the order that the callback meant (`patroni/moved.go`). The old address must be silent, and one member in service must answer as a primary, on the record's timeline or a later one.
 Every Patroni that answers must call it the leader, as for the callback's `on_start`. A record that is doubted or has another rival is left alone.
 At first any rival stopped the order. A second tester (a model) showed, as Z403, that a primary which only restarts and goes on writing becomes one itself.
-If such a primary, with no promotion and no callback, takes a replica's former address, it still needs `freshet promoted`: no address counts as left. `TestAPrimaryThatRestartsAtAReplicasFormerAddressIsServedWithNoCommand` is expected to fail.
+If such a primary took a replica's former address, the two names were swapped, so no address counted as left. Its old one now does, if it is silent and on record. The replica is listed again once it has an address.
+`TestAPrimaryThatRestartsAtAReplicasFormerAddressIsServedWithNoCommand` was expected to fail before.
 
 ## Cost
 The old address counts towards the most members that a shard may have, until it is removed.

@@ -16,13 +16,11 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/sandbox/relay"
@@ -419,14 +417,7 @@ func TestAPrimaryThatRestartsAtAReplicasFormerAddressIsServedWithNoCommand(t *te
 	taken.open()
 	p.tellAll(after...)
 	c.writeOnceAdmitted(s.Primary().DSN, 1)
-	var refusal error
-	for end := time.Now().Add(8 * bound); time.Now().Before(end); {
-		s.setRev(1, 1)
-		if refusal = c.firstRefusal("trips:1", tripRow(1, 1)); refusal == nil {
-			break
-		}
-	}
-	knownbug.Expect(t, "J201", knownbug.ByChance(refusal))
+	c.follows("trips:1", tripRow(1, 1))
 }
 
 func TestTheStatusFollowsMembersThatExchangeNames(t *testing.T) {

@@ -18,6 +18,11 @@ import (
 // vacatedName is what an address is listed as once its member has left it.
 func vacatedName(m config.Member) string { return fmt.Sprintf("%.63s", m.Server()) }
 
+// leftOnRecord reports whether the record names a member's address, and no server of the shard answers there.
+func (c comparison) leftOnRecord(i int) bool {
+	return c.shard.Members[i].Server() == c.record.Server && c.checkGone(i) == nil
+}
+
 // MovedLeader returns the member to order as the primary in place of an address that has been vacated, if there is one.
 // It takes Patroni's word on the same terms as the callback does for a server that has started.
 func MovedLeader(ctx context.Context, node *config.Node, shard config.Shard, record protocol.Record) (name string, err error) {

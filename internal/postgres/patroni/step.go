@@ -58,6 +58,9 @@ func (c comparison) with(m config.Member, s server) ([]config.Member, error) {
 		return nil, fmt.Errorf("the server at its address uses the replication slot of %s", next[sameAddress].Name)
 	case c.posesAsAwaited(m.Name, s, sameAddress):
 		return nil, errors.New("synchronous_standby_names has that name, and the server at its address is not that standby")
+	case sameAddress >= 0 && sameName >= 0 && m.Name == c.leader && c.leftOnRecord(sameName):
+		// The replica whose address it has taken is listed again once it has another.
+		next[sameAddress].Name, next[sameName].Name = m.Name, vacatedName(next[sameName])
 	case sameAddress >= 0 && sameName >= 0:
 		// Members have taken each other's addresses. Both servers stay watched, and the other gets its own name in its turn.
 		next[sameAddress].Name, next[sameName].Name = m.Name, next[sameAddress].Name
