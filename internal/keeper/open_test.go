@@ -27,16 +27,7 @@ func (s *script) findsOldPromotion(t *testing.T) (err error) {
 	return err
 }
 
-func TestAFailoverToALateReplicaThatWasOutOfSightIsAdmitted(t *testing.T) {
-	s := newSealed(t, config.AcksPrimary)
-	s.silent[b] = true
-	s.pass(time.Second)
-	s.commit(a, 150)
-	s.pass(1500 * time.Millisecond)
-	knownbug.Expect(t, "no-successor", s.findsOldPromotion(t))
-}
-
-func TestAStandbyThatIsListedAfterItsFailoverAndANodesRestartIsAdmitted(t *testing.T) {
+func TestAStandbyThatIsListedAfterAFailoverThatNoNodeSawIsAdmitted(t *testing.T) {
 	s := newSealed(t, config.AcksPrimary)
 	s.config.Record.Successors = []string{s.server(c)} // as written under a list without b
 	knownbug.Expect(t, "D205", s.findsOldPromotion(t))

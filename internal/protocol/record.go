@@ -27,9 +27,8 @@ type Record struct {
 	// Successors lists the members that were seen as standbys for as long as the named primary was seen to commit. Any other
 	// may have been split off, so its promotion counts only while it is new.
 	Successors []string `json:"successors,omitempty"`
-	// Reprieved lists the members that have only just been struck off those, when the primary's log ended at ReprievedAt.
-	Reprieved   []string `json:"reprieved,omitempty"`
-	ReprievedAt wal.LSN  `json:"reprieved_at,omitempty"`
+	// LastSeen is set if the named primary has not been heard for over 2 s after it. Any promotion since then is a failover.
+	LastSeen Sighting `json:"last_seen,omitzero"`
 	// Ordered says that the operator has named the server, and no keeper has heard from it since. History is still the former primary's.
 	Ordered bool `json:"ordered,omitempty"`
 	// Former is the server that was named before such an order.
@@ -64,6 +63,18 @@ func (p Primary) Equal(other Primary) bool {
 	return p.Server == other.Server && p.History.Equal(other.History)
 }
 
+// Sighting dates an answer of the primary, for a keeper that has another clock.
+type Sighting struct {
+	// Held is where the primary's log ended. It is zero only in the zero Sighting.
+	Held wal.LSN `json:"held"`
+	// Clocks has what each server's own clock showed then. No two servers' clocks are compared.
+	Clocks map[string]origin.ServerTime `json:"clocks,omitempty"`
+}
+
+func (s Sighting) equal(other Sighting) bool {
+	return s.Held == other.Held && maps.Equal(s.Clocks, other.Clocks)
+}
+
 // mostPassedOver bounds the record's size.
 const mostPassedOver = 16
 
@@ -73,7 +84,7 @@ func (r Record) Equal(other Record) bool {
 		slices.EqualFunc(r.PassedOver, other.PassedOver, Primary.Equal) && slices.Equal(r.Deposed, other.Deposed)
 	sameStanding := r.Count == other.Count && r.Ordered == other.Ordered && r.Doubted == other.Doubted && r.Contested == other.Contested && r.Seal == other.Seal
 	sameRivals := slices.Equal(r.Rivals, other.Rivals) && slices.Equal(r.Usurpers, other.Usurpers)
-	sameSuccessors := slices.Equal(r.Successors, other.Successors) && slices.Equal(r.Reprieved, other.Reprieved) && r.ReprievedAt == other.ReprievedAt
+	sameSuccessors := slices.Equal(r.Successors, other.Successors) && r.LastSeen.equal(other.LastSeen)
 	return sameNaming && sameStanding && sameRivals && r.sameSeals(other) && sameSuccessors
 }
 
@@ -109,7 +120,7 @@ func (r Record) Name(server string, history wal.History) Record {
 	former := Primary{cmp.Or(r.Former, r.Server), r.History}
 	r.Server, r.Former, r.History, r.Ordered, r.Doubted, r.Contested = server, "", history, false, false, false
 	r.PassedOver = slices.DeleteFunc(slices.Clone(r.PassedOver), func(p Primary) bool { return !r.competes(p) })
-	r.Reprieved, r.ReprievedAt = nil, 0
+	r.LastSeen = Sighting{}
 	deposed := r.Deposed
 	if history.Descends(former.History) && !slices.Contains(deposed, former.Server) {
 		deposed = append(slices.Clone(deposed[max(0, len(deposed)+1-mostPassedOver):]), former.Server)

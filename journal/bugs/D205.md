@@ -11,10 +11,18 @@ A promotion that is over 2 s old when first seen counted as a side copy, unless 
 
 ## Fix
 A keeper tells its successor since when neither keeper has reached the primary. A promotion since then is a failover, unless the primary was seen to commit afterwards.
+A restart of the node lost that knowledge too, so the record now [dates a silent primary's last answer](no-successor.md). It does so only where some standby may be no successor, so a usual failover has no write before its naming.
 
 ## Cost
-None. A node that restarts between the failover and the listing still asks for `freshet promoted`.
-The record could note where a silent primary's log ended. That was not built: it puts a write before every naming, and the primary may go on while no node runs.
+That write.
+
+## What is left
+No keeper may have noted the primary's end, because none ran, or etcd was down for the 2 s after it. Then these look the same:
+
+1. B is unlisted or out of reach. A dies, and B is promoted.
+2. B is split off and promoted. A takes writes for an hour more, in the keepers' sight, and is then restarted together with them.
+
+The second must not be admitted, so the first needs `freshet promoted`. A note every 2 s would tell them apart, at the price of a steady stream of writes to etcd. That was not built.
 
 ## Test
-`TestAStandbyThatIsListedLongAfterItsFailoverIsAdmitted` failed before. `TestAStandbyThatIsListedAfterItsFailoverAndANodesRestartIsAdmitted` is expected to fail.
+`TestAStandbyThatIsListedLongAfterItsFailoverIsAdmitted` and `TestAStandbyThatIsListedAfterItsFailoverAndTheNodesRestartIsAdmitted` failed before. `TestAStandbyThatIsListedAfterAFailoverThatNoNodeSawIsAdmitted` is expected to fail.

@@ -229,3 +229,19 @@ func TestMissesGoOnWhileADeadReplicaIsTakenOffTheList(t *testing.T) {
 		return complain(len(status.Shards[0].Members) == 2, "%s has the old list", status.Node)
 	})
 }
+
+func TestAStandbyThatIsListedAfterItsFailoverAndTheNodesRestartIsAdmitted(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, asyncPair)
+	s := c.shards[0]
+	all, unlisted := slices.Clone(s.listed), s.Members[1]
+	s.listed = all[:1]
+	c.sealed(2)
+	check(t, s.Members[0].Stop(t.Context()))
+	c.promoteInVain(unlisted)
+	s.await(unlisted, "SELECT clock_timestamp() - freshet.promoted_by() > '3 s'")
+	c.restartNodes()
+	c.relist(all...)
+	c.writeOnceAdmitted(unlisted.DSN, 2)
+	c.follows("trips:1", tripRow(1, 2))
+}

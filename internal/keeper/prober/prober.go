@@ -139,6 +139,6 @@ func (pr *Prober) Probed(now clock.Instant, member int, sample *origin.Sample) (
 func (pr *Prober) ProbeFailed(now clock.Instant, member int, err error) {
 	p := &pr.members[member]
 	p.inFlight, p.err = false, err
-	pr.ledger.Silent(member, now)
+	pr.noteSilence(now, member)
 	pr.ledger.OutOfReach(now, member)
 }

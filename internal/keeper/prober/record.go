@@ -31,8 +31,9 @@ type recording struct {
 	reading, writing bool
 	// readSent is when the last read left.
 	readSent clock.Instant
-	// due says that a member has answered since the record was last compared with the ledger.
-	due bool
+	// due says that a member has answered, or the primary has not, since the record was compared with the ledger at comparedAt.
+	due        bool
+	comparedAt clock.Instant
 	// retryAt is when the next write may leave, or zero if the record has changed since the last.
 	retryAt  clock.Instant
 	writeGap time.Duration
@@ -90,12 +91,20 @@ func (pr *Prober) needsRecord(now clock.Instant, needs Needs) bool {
 	return needs.Record()
 }
 
+// noteSilence tells the ledger of it. The record may have to date the primary's, though no other member answers.
+func (pr *Prober) noteSilence(now clock.Instant, member int) {
+	pr.ledger.Silent(member, now)
+	if r := &pr.recording; member == pr.ledger.Leadership.NamedPrimary() && now.Sub(r.comparedAt) > 2*Interval {
+		r.due = true
+	}
+}
+
 func (pr *Prober) writeRecord(now clock.Instant) {
 	r := &pr.recording
 	if !r.due || r.writing || now < r.retryAt {
 		return
 	}
-	r.due = false
+	r.due, r.comparedAt = false, now
 	next, changed := pr.ledger.NextRecord(now, pr.config.FormerLists)
 	if !changed {
 		r.writeErr = nil

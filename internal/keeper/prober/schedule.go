@@ -63,7 +63,7 @@ func (pr *Prober) sendProbes(now clock.Instant, needs Needs) {
 func (pr *Prober) awaitAnswer(now clock.Instant, member int) {
 	p := &pr.members[member]
 	if now.Sub(p.sent) >= AnswerAge {
-		pr.ledger.Silent(member, now)
+		pr.noteSilence(now, member)
 	}
 	overdueAt := p.sent.Add(p.roundTrip + reachPatience)
 	if now >= overdueAt {

@@ -50,6 +50,7 @@ type Member struct {
 	divergence divergence
 	absence    absence
 	tenure     tenure
+	reading    reading
 	// inherited is how much it was known to have of the log of the primary's run before this one.
 	inherited wal.LSN
 

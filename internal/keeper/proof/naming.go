@@ -47,6 +47,7 @@ func (n namer) next(formerLists [][]string) protocol.Record {
 		next = n.passOverLosers(next, &n.members[i])
 		next = n.strikeOff(next, i)
 	}
+	next = n.noteSilence(next)
 	next = n.noteUsurpers(next)
 	next.Rivals = n.rivalsUnder(next)
 	next.Usurpers = slices.DeleteFunc(next.Usurpers, func(server string) bool { return !slices.Contains(next.Rivals, server) })

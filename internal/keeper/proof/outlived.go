@@ -8,7 +8,6 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
-	"github.com/freshet/freshet/internal/protocol"
 )
 
 // A promotion is a failover only if the named primary did not go on after it:
@@ -75,6 +74,7 @@ func (l *Ledger) VacantSince() clock.Instant {
 
 // noteTenure takes a member's next answer, whether or not it is marked out. A late one shows a standby only as of the question.
 func (l *Leadership) noteTenure(m *Member, sent clock.Instant, next *origin.Sample) {
+	m.reading.take(sent, l.now, next.Clock)
 	switch t := &m.tenure; {
 	case !next.Primary && l.record.passesThrough(next.History):
 		*t = tenure{standbyAt: sent}
@@ -136,27 +136,6 @@ func (n namer) successors(named int) []string {
 	return servers
 }
 
-// strikeOff returns the next record with other successors. Those that it loses get a reprieve, which ends once the primary has gone on again:
-//
-//  1. The keepers are cut off from all members. The primary is the first to answer again, so its replicas are struck off.
-//  2. It dies before they have answered, and one is promoted with all of its log.
-func (n namer) strikeOff(next protocol.Record, named int) protocol.Record {
-	primary, kept := &n.members[named], n.successors(named)
-	struck := slices.DeleteFunc(slices.Clone(next.Successors), func(server string) bool { return server == next.Server || slices.Contains(kept, server) })
-	if next.Successors = kept; len(struck) > 0 {
-		next.Reprieved, next.ReprievedAt = struck, primary.Held
-	} else if primary.Sent.Sub(n.Leadership.record.seenAt) > failoverOverlap {
-		next.Reprieved, next.ReprievedAt = nil, 0
-	}
-	return next
-}
-
-// reprieved reports whether a member's log shows that it still followed the named primary when it was struck off the successors.
-func (l *Leadership) reprieved(i int) bool {
-	r, history := &l.record, l.members[i].History
-	return slices.Contains(r.Reprieved, l.servers[i]) && history.Descends(r.History) && history.Shared(r.History) >= r.ReprievedAt
-}
-
 // outlived reports whether a member is a primary whose promotion the named one has, or may have, gone on committing after.
 func (l *Leadership) outlived(i int) bool {
 	r, m := &l.record, &l.members[i]
@@ -172,7 +151,7 @@ func (l *Leadership) outlived(i int) bool {
 	// Only the last promotion has a date. It may have left the named one by an earlier one, or by being started as a primary.
 	undated := m.leads(r.History) || !r.passesThrough(promotedFrom(m.History))
 	mayBeOld := undated || m.tenure.vague || m.tenure.age > failoverOverlap && !l.turn.explains(m.tenure)
-	return seen || mayBeOld && !slices.Contains(r.Successors, l.servers[i]) && !l.reprieved(i)
+	return seen || mayBeOld && !slices.Contains(r.Successors, l.servers[i]) && !l.promotedSinceLastSeen(i, !undated && !m.tenure.vague)
 }
 
 // passesThrough reports whether a history is the record's or a forerunner of it. With no record, any may be.
