@@ -71,6 +71,14 @@ To publish everything as the parent's would have been one line, but would end in
 
 The schema drill used to disable the trigger in half of its rounds. That would now empty the partitioned tables just before each change, and so hide a wrong entry. It has the trigger's function only list partitions instead.
 
+## Two gaps (partly open)
+A transaction that was older than a partition listed it with an earlier id, so nodes waited for no old writer. Freshet now lists such a partition in a subtransaction.
+`TestAListingIsLateThoughItsTransactionIsOlderThanThePartition` fails without that. A listing by hand in such a transaction still passes for timely.
+
+A commit that cannot lock the publication leaves its partition unlisted, and nodes serve it meanwhile. Under `event_triggers = off`, a filter then hides writes until the listing.
+That looks like no filter at all, and to refuse both would stop a table whenever it gains a partition beside a long migration. That was not chosen.
+`TestABriefRowFilterHidesNoWriteToAPartitionThatAwaitsItsListing` is expected to fail.
+
 ## Test
 `TestABriefRowFilterHidesNoWriteFromASetUpWithoutTheEventTrigger` and `TestABriefRowFilterHidesNoWriteOnceTheEventTriggerIsTurnedOff` fail without their fixes, as does `TestARowFilterHidesNoWriteOfATransactionThatOutlastsTheDisabling`.
 So do `TestABriefRowFilterHidesNoWriteOfASessionThatSkipsEventTriggers`, `TestOnlyAPartitionThatIsListedLateHasOldWriters` and `TestAStreamTakesUpAPublicationThatIsNewerThanItself`. `TestABriefChangeToBothPublicationsHidesNoWrite` alters the second publication too.

@@ -11,5 +11,9 @@ The simulator: seed 17266202 of `TestRandomFaults` at e8218b0.
 ## Why it is open
 A claim that is no later than its own shard's release is how nodes tell a restore. What they remember of a release names no timeline, so they cannot tell that a failover undid it.
 
+To believe a claim that directly follows another shard's release was thought through, and not built. A shard that is restored to between its take and its release shows the same, and its receipt may still be used.
+
+The simulator's moves are bolder than real ones. `take` and `release` first wait until every replica has the log, so by reading, a failover can discard several steps only after `SET freshet.replicas = 0`, or to a replica that was left out of the wait.
+
 ## Test
 `TestABucketReturnsToAShardThatOnceLostItsRelease` is expected to fail.

@@ -19,6 +19,11 @@ BEGIN
 END
 $$;
 
+-- Whether a partition was attached by another transaction, whose id is later than this one's.
+CREATE OR REPLACE FUNCTION freshet.attached_since(part oid) RETURNS boolean LANGUAGE sql
+  RETURN EXISTS (SELECT FROM pg_inherits WHERE inhrelid = part
+    AND CASE WHEN age(xmin) <= 0 AND age(xmin) > age(pg_snapshot_xmax(pg_current_snapshot())::xid) THEN freshet.superseded(xmin) END);
+
 -- Adds or drops partitions, but for those that another transaction has seen to since this one's snapshot.
 CREATE OR REPLACE FUNCTION freshet.set_listed(parts oid[], wanted boolean) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -26,7 +31,14 @@ DECLARE
   names text := (SELECT string_agg(part::regclass::text, ', ONLY ' ORDER BY part) FROM unnest(parts) part
     WHERE CASE WHEN pg_table_is_visible(part) IS NOT NULL THEN (freshet.listing(part, 'freshet_partitions') IS NULL) = wanted END);
 BEGIN
-  IF names IS NOT NULL THEN
+  IF names IS NOT NULL AND wanted AND EXISTS (SELECT FROM unnest(parts) part WHERE freshet.attached_since(part)) THEN
+    -- Nodes wait for old writers only if the listing has a later id than the attachment, as a subtransaction's is.
+    BEGIN
+      EXECUTE 'ALTER PUBLICATION freshet_partitions ADD TABLE ONLY ' || names;
+    EXCEPTION WHEN duplicate_object THEN
+      RAISE;
+    END;
+  ELSIF names IS NOT NULL THEN
     EXECUTE format('ALTER PUBLICATION freshet_partitions %s TABLE ONLY %s', CASE WHEN wanted THEN 'ADD' ELSE 'DROP' END, names);
   END IF;
 END
