@@ -20,7 +20,8 @@ To compare the ages of the trigger and its comment was not tried: a dump puts th
 
 ## Cost
 After a dump or `pg_upgrade`, a store of several shards refuses absent keys until the set-up or `freshet.publish()`. Rows that a move has left must be deleted first.
-A full load of the catalog works out each partition's stamp.
+A full load of the catalog works out each partition's stamp. With 3,000 partitions on a busy machine, the best of five took 386 ms against 319 ms.
+The first version made such a table's first set-up take 38 s in place of 4, since it planned its queries before the triggers existed.
 
 ## Test
 `TestNodesDoubtALoadWithTheTriggersOff`, `TestADumpsRowsAreDoubtedUntilTheyAreRead` and `TestEventTriggersVouchForNoGapThatTheyMissed` fail without the fix.

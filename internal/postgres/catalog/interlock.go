@@ -24,7 +24,7 @@ SELECT 'interlock', 0, to_json(f) FROM (
 UNION ALL
 SELECT 'guards', 0, to_json(f) FROM (
   SELECT oid, NOT freshet.has_triggers(oid, '%timeline%') AS unsealed,
-    NOT (freshet.has_triggers(oid, '%bucket%') {{stamped}}) AS unconfined,
+    NOT {{tested}} AS unconfined,
     (SELECT bool_or(tgenabled <> 'A') FROM pg_trigger WHERE tgrelid = r.oid AND tgname = ANY (freshet.trigger_names())) AS disabled
   FROM relations r WHERE link IS NOT NULL AND partition) f`
 
@@ -88,11 +88,11 @@ WHERE proname IN ('seal', 'unadmitted', 'leaky', 'guarded', 'confined', 'is_stam
 }
 
 func (f functions) interlockSQL() string {
-	var stamped string
+	tested := "freshet.has_triggers(oid, '%bucket%')"
 	if f.stamped {
-		stamped = "AND freshet.is_stamped(oid)"
+		tested = "freshet.is_stamped(oid)"
 	}
-	return strings.Replace(interlockDetail, "{{stamped}}", stamped, 1)
+	return strings.Replace(interlockDetail, "{{tested}}", tested, 1)
 }
 
 // shardFact is the one fact that cannot be asked for before the set-up SQL has run. It has the file's

@@ -249,10 +249,15 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.route_expression(part oid) RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  trigger oid      := (SELECT oid FROM pg_trigger WHERE tgrelid = part AND tgname = 'freshet_insert');
-  -- With more conditions, the planner may read all of pg_depend for each partition.
-  tested  smallint := (SELECT max(refobjsubid) FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = trigger);
+  trigger oid;
+  tested  smallint;
 BEGIN
+  IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = part AND attnum > 0 AND attgenerated <> '') THEN
+    RETURN '';
+  END IF;
+  trigger := (SELECT oid FROM pg_trigger WHERE tgrelid = part AND tgname = 'freshet_insert');
+  -- With more conditions, the planner may read all of pg_depend for each partition.
+  tested := (SELECT max(refobjsubid) FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = trigger);
   RETURN concat((SELECT oid FROM pg_attrdef WHERE adrelid = part AND adnum = tested
     AND (SELECT attgenerated <> '' FROM pg_attribute WHERE attrelid = part AND attnum = tested)));
 END
@@ -313,8 +318,9 @@ $$;
 --
 -- PostgreSQL copies row triggers to partitions, and fires them in a subscription's worker. They run after
 -- the write, to see the row that other triggers left. Each partition needs its own for TRUNCATE.
+-- A plan from when pg_trigger was small must not scan it for each partition.
 CREATE OR REPLACE FUNCTION freshet.guard(k freshet.keys, briefly boolean, at_once boolean) RETURNS oid[]
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off SET enable_seqscan = off AS $$
 DECLARE
   buckets    boolean := freshet.wants_buckets(k) IS TRUE;
   conditions text    := concat_ws(', ', CASE WHEN freshet.holds_writes() THEN 'timeline' END, CASE WHEN buckets THEN 'bucket' END);
@@ -343,7 +349,7 @@ BEGIN
     RETURN parts;
   END IF;
   anew := present <> ARRAY[conditions, conditions, conditions] OR buckets AND (NOT freshet.calls_test(k) OR freshet.regenerated(k.relation));
-  unstamped := ARRAY(SELECT part FROM unnest(parts) part WHERE conditions LIKE '%bucket%' AND NOT at_once AND NOT freshet.is_stamped(part));
+  unstamped := ARRAY(SELECT part FROM unnest(parts) part WHERE conditions LIKE '%bucket%' AND NOT (at_once OR anew) AND NOT freshet.is_stamped(part));
   IF briefly AND (anew OR unstamped <> '{}' OR EXISTS (SELECT FROM unnest(parts) part WHERE NOT freshet.has_triggers(part, conditions))) THEN
     PERFORM freshet.lock_briefly(parts, 'SHARE ROW EXCLUSIVE');
   END IF;
