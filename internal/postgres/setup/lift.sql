@@ -85,7 +85,7 @@ BEGIN
     total := counted[3];
     undoes := counted[4];
   ELSE
-    sought := (SELECT concat('\W(?:freshet(?:_\w+)?|set\s+unlogged|(?:enable|disable|replica)\s+trigger', string_agg('|' || regexp_replace(replace(relname, '"', '""'), '[][\\^$.|?*+(){}]', '\\\&', 'g'), ''), ')(?!\w)')
+    sought := (SELECT concat('\W(?:freshet(?:_\w+)?|set\s+unlogged|enable|disable', string_agg('|' || regexp_replace(replace(relname, '"', '""'), '[][\\^$.|?*+(){}]', '\\\&', 'g'), ''), ')(?!\w)')
       FROM pg_class WHERE oid = ANY (freshet.cached_relations()));
     IF nested THEN
       source := regexp_replace(regexp_replace(source, '^[^\n]*\n(?:[^"\n]{0,20}")?', ''), '"?\n[^\n]{0,12}PL/pgSQL.*', '');

@@ -53,3 +53,31 @@ func TestEventTriggersVouchForNoGapThatTheyMissed(t *testing.T) {
 		expectError(t, m, on, "has a row with id = 1")
 	}
 }
+
+func TestEventTriggersKeepATableCheckedThroughItsRestore(t *testing.T) {
+	t.Parallel()
+	m := startWithSchema(t, specOf(2), tripsSQL+"; INSERT INTO trips VALUES (0)")
+	whole, rows := dump(t, m, "--clean", "--table=trips"), dump(t, m, "--data-only", "--disable-triggers", "--table=trips")
+	for _, script := range [][]byte{whole, append([]byte("TRUNCATE trips;"), rows...)} {
+		if restore(t, m, script); !countsAsChecked(t, m) {
+			t.Errorf("it is doubted after %s", script)
+		}
+	}
+}
+
+func TestDisablingTriggersReadsNoRowHoweverItIsWritten(t *testing.T) {
+	t.Parallel()
+	m := startWithSchema(t, specOf(2), partitioned)
+	pgtest.Exec(t, m, asMover+"INSERT INTO trips VALUES (1)")
+	for _, sql := range []string{
+		`DO $$ DECLARE r text; BEGIN FOR r IN SELECT tablename FROM pg_tables WHERE schemaname = 'public' LOOP
+			EXECUTE format('ALTER TABLE %I DISABLE TRIGGER ALL', r); END LOOP; END $$`,
+		`alter table if exists "public"."early" disable /* all */ trigger user`,
+		"ALTER TABLE ONLY trips ENABLE REPLICA TRIGGER freshet_truncate",
+		"BEGIN ISOLATION LEVEL SERIALIZABLE; ALTER TABLE trips DISABLE TRIGGER ALL; ALTER TABLE trips ENABLE TRIGGER ALL; COMMIT",
+	} {
+		if pgtest.Exec(t, m, sql); !countsAsChecked(t, m) {
+			t.Fatalf("it is doubted after %s", sql)
+		}
+	}
+}

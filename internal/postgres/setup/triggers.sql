@@ -365,6 +365,9 @@ BEGIN
   lacking := ARRAY(SELECT part FROM unnest(parts) part WHERE anew OR NOT freshet.has_triggers(part, conditions));
   untested := ARRAY(SELECT part FROM unnest(lacking) part WHERE anew OR 4 > (SELECT count(*) FROM pg_trigger
     WHERE tgrelid = part AND tgname = ANY (freshet.trigger_names()) AND (tgenabled = 'A' OR at_once AND age(xmin) <= 0)));
+  IF at_once AND conditions LIKE '%bucket%' THEN
+    unstamped := ARRAY(SELECT part FROM unnest(lacking) part WHERE (freshet.last_stamp(part) IN (SELECT freshet.noted_stamps())) IS NOT TRUE);
+  END IF;
   -- Nodes look at a stamp again only when a trigger changes.
   untested := ARRAY(SELECT unnest(untested) UNION SELECT unnest(unstamped) INTERSECT SELECT unnest(parts));
   lacking := lacking || untested;
@@ -398,9 +401,7 @@ BEGIN
   IF conditions LIKE '%bucket%' THEN
     generated := freshet.route_expression(k.relation) <> '';
     untested := ARRAY(SELECT unnest(untested) UNION SELECT tgrelid FROM unnest(parts) part JOIN pg_trigger g ON tgrelid = part AND tgname = 'freshet_insert'
-      WHERE CASE WHEN age(g.xmin) <= 0 THEN freshet.last_stamp(part) IS NULL END OR generated AND freshet.regenerated(part)
-      UNION SELECT part FROM unnest(lacking) part
-      WHERE pg_relation_filenode(part) IS NOT NULL AND (freshet.last_stamp(part) IN (SELECT freshet.noted_stamps())) IS NOT TRUE);
+      WHERE CASE WHEN age(g.xmin) <= 0 THEN freshet.last_stamp(part) IS NULL END OR generated AND freshet.regenerated(part));
     PERFORM freshet.put_name_tags(k.prefix, parts);
     PERFORM freshet.put_stamp(part) FROM (SELECT unnest(untested) UNION SELECT unnest(lacking)) AS changed(part);
   END IF;
