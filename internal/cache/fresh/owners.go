@@ -65,6 +65,8 @@ func (l *Layout) vet(routes []Route, rivals map[keyspace.Bucket]keyspace.Epoch, 
 			}
 			if c.Seized {
 				sighting.Seized = tenure
+			} else if c.LastSeized != 0 {
+				sighting.Seized = origin.Tenure{Shard: tenure.Shard, Epoch: c.LastSeized}
 			}
 			if c.Owned && l.contacts[id].rivalled && l.rivalled(keyspace.Shard(id), c) || handOvers.belie(c) {
 				sighting.Rivalled = tenure

@@ -258,6 +258,8 @@ type Claim struct {
 	Seized bool
 	// Rows stands for what the bucket held at this take or release. It is zero if that is not known.
 	Rows RowsDigest `codec:"ignorable"`
+	// LastSeized is the epoch at which the shard last seized it, or zero. It outlasts later moves.
+	LastSeized keyspace.Epoch `codec:"ignorable"`
 }
 
 // RowsDigest is a short checksum of a bucket's cached rows.

@@ -357,7 +357,7 @@ func TestOwnershipListsWhatAShardHasOrOnceHad(t *testing.T) {
 	pgtest.Exec(t, primary, "SELECT freshet.seize('{3}', 7)")
 	got, err := catalog.LoadOwnership(t.Context(), connect(t, primary))
 	want := &origin.Ownership{Epoch: 8, Claims: []origin.Claim{
-		{Bucket: 0, Epoch: 1, Owned: true}, {Bucket: 2, Epoch: 2, Rows: 1}, {Bucket: 3, Epoch: 8, Owned: true, Seized: true},
+		{Bucket: 0, Epoch: 1, Owned: true}, {Bucket: 2, Epoch: 2, Rows: 1}, {Bucket: 3, Epoch: 8, Owned: true, Seized: true, LastSeized: 8},
 	}, Confirmed: origin.Confirmation{Booted: pgtest.Value[origin.ServerTime](t, primary, "SELECT "+sqltext.Booted), Epoch: 1}}
 	want.Native = true
 	want.Badge = pgtest.Value[keyspace.Badge](t, primary, "SELECT badge FROM freshet.badge")

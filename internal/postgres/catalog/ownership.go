@@ -79,6 +79,16 @@ func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership,
 				}
 			}
 		}
+		if err == nil {
+			rows, err = postgres.Query(ctx, conn, "SELECT ~bucket, digest FROM freshet.released WHERE bucket < 0 AND digest IS NOT NULL")
+			seized := map[keyspace.Bucket]keyspace.Epoch{}
+			for _, values := range rows {
+				seized[keyspace.Bucket(number(values[0], 16))] = keyspace.Epoch(number(values[1], 64))
+			}
+			for i, claim := range ownership.Claims {
+				ownership.Claims[i].LastSeized = seized[claim.Bucket]
+			}
+		}
 	}
 	if err == nil && notesRestores {
 		if rows, err = postgres.Query(ctx, conn, "SELECT coalesce(freshet.table_restored(), 0)"); err == nil {

@@ -13,6 +13,13 @@ BEGIN
 END
 $$;
 
+-- Tells the nodes that some of this shard's buckets may lack writes which their former owners acknowledged.
+CREATE OR REPLACE FUNCTION freshet.mark_seized(buckets integer[]) RETURNS void
+LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+  UPDATE freshet.released r SET digest = epoch FROM freshet.ownership o, unnest(ARRAY[o.bucket, ~o.bucket]) place
+  WHERE o.bucket IN (SELECT unnest(buckets)) AND owned AND r.bucket = place AND digest IS DISTINCT FROM epoch
+$$;
+
 -- Writes the buckets into two functions, with a bit for each. A transaction may read a table as it was
 -- before a close, but reads the catalog as it is now. To replace a function locks no table.
 -- What tokens say of the shard shares a function with the open buckets, so no session sees a take's bucket without its epoch.

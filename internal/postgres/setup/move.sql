@@ -37,7 +37,7 @@ CREATE UNLOGGED TABLE IF NOT EXISTS freshet.copies (
 );
 -- No copy is older than a shard's first set-up, unless that keeps rows for a move.
 INSERT INTO freshet.copies SELECT bucket, freshet.timeline() FROM freshet.released
-  WHERE current_setting('freshet.was_dormant')::boolean AND EXISTS (SELECT FROM freshet.confirmed WHERE writer = pg_current_xact_id()::xid) AND NOT freshet.is_mover()
+  WHERE bucket >= 0 AND current_setting('freshet.was_dormant')::boolean AND EXISTS (SELECT FROM freshet.confirmed WHERE writer = pg_current_xact_id()::xid) AND NOT freshet.is_mover()
   ON CONFLICT DO NOTHING;
 
 -- Gives the mover's word that it will copy every row of some buckets after this call.
@@ -411,8 +411,7 @@ BEGIN
   PERFORM freshet.await_movers();
   claimed := greatest(freshet.begin_move(buckets), after_epoch) + 1;
   latest := freshet.claim(buckets, after_epoch, claimed);
-  -- This tells the nodes that the former owner's sessions may have lost writes.
-  UPDATE freshet.released SET digest = claimed WHERE bucket IN (SELECT bucket FROM freshet.ownership WHERE owned AND epoch = claimed);
+  PERFORM freshet.mark_seized(ARRAY(SELECT bucket FROM freshet.ownership WHERE epoch = claimed));
   RETURN latest;
 END
 $$;

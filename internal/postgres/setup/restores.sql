@@ -14,7 +14,7 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   EXECUTE format('COMMENT ON SEQUENCE freshet.noted IS %L', format('In database %s a table was restored at %s', freshet.run_marks() >> 21, freshet.log_end() - '0/0'));
   -- The dump may also lack writes that a move brought, so those buckets now count as seized.
-  UPDATE freshet.released r SET digest = epoch FROM freshet.ownership o WHERE o.bucket = r.bucket AND owned AND epoch > 1 AND digest IS DISTINCT FROM epoch;
+  PERFORM freshet.mark_seized(ARRAY(SELECT bucket FROM freshet.ownership WHERE epoch > 1));
 END
 $$;
 

@@ -105,6 +105,9 @@ BEGIN
   END IF;
   INSERT INTO freshet.badge (shard) VALUES (want.id) ON CONFLICT DO NOTHING;
   INSERT INTO freshet.released SELECT generate_series(0, want.buckets - 1) ON CONFLICT DO NOTHING;
+  INSERT INTO freshet.released SELECT ~r.bucket, CASE WHEN owned AND r.digest = epoch THEN epoch ELSE unsplit.digest END
+    FROM freshet.released r LEFT JOIN freshet.ownership USING (bucket) LEFT JOIN freshet.released unsplit ON unsplit.bucket = ~(r.bucket % have.buckets)
+    WHERE r.bucket >= 0 ON CONFLICT DO NOTHING;
 
   IF NOT EXISTS (SELECT FROM pg_roles WHERE rolname = tier) THEN
     EXECUTE format('CREATE ROLE %I LOGIN REPLICATION', tier);
