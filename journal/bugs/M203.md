@@ -24,7 +24,7 @@ That left a stopped server's snapshot, and a first writer on a Unix socket. Hold
   A socket or loopback does that only if nothing better is known, or a copy's own cron job would admit it.
 - The set-up's address is kept apart. Before any write, it holds only a writer whose address says no more of the host.
 
-Writers shared one deadline for each admission, so a second restart at a new address would have failed them at once. There is now one for each run.
+Writers shared one deadline for each admission, so a second restart at a new address would have failed them at once. There is now one for each run, as `TestEachRunsFirstHeldWriterWaitsForANode` requires.
 
 **Left (open):** a server whose writers come by a socket or loopback. Its restart and its snapshot's start on another host show a role without file rights the same files, settings and addresses.
 `listen_addresses` is mostly `*`, and the network card's address takes an extension. To hold both would make each restart behind a local pooler wait for a node, which was not chosen.

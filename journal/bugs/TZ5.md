@@ -20,6 +20,7 @@ We built a lock term that starts at the probe's last reading. With it 5 of 23 mi
 Probes now [read only the partitions that changed](../one-table.md#large-catalogs), and a script like the tester's had no read refused.
 
 **What is left** is a run of DDL in which each statement touches thousands of partitions, as `ADD COLUMN` on their table does.
+Nothing more has been tried, and [the stamps](U404.md) have since made such a load about a fifth slower on a store of several shards.
 
 ## Cost
 The last probe of a run of DDL may give positions from before its load, where a second look would have allowed later ones.

@@ -16,5 +16,7 @@ A restore that goes on after its errors leaves `freshet.shard` and `freshet.tabl
 To free the new functions of those dependencies would not do. The dump ends its drops with a plain `DROP SCHEMA freshet`, which fails while the schema has any object that is newer than the dump.
 That would take a second schema for each format, or an event trigger that drops objects on a guess. Neither was built. The failed restore changes nothing.
 
+The event trigger could not work, since the dump drops that first. But the restore succeeds if its transaction begins with `DROP SCHEMA freshet CASCADE`, as `TestAnEarlierFormatIsRestoredInOneTransactionThatDropsTheSchemaFirst` shows.
+
 ## Test
 `TestTheSetUpFinishesTheRestoreOfAnEarlierFormat` fails without the fix. `TestADumpOfAnEarlierFormatIsRestoredOverItsUpgrade` is expected to fail.

@@ -210,3 +210,20 @@ func TestAUnixSocketVouchesOnlyForAServerWhoseWritersCameByOne(t *testing.T) {
 	run(t, local, write)
 	run(t, local, "SELECT setval('freshet.noted', 1);"+write) // as after another restart
 }
+
+func TestEachRunsFirstHeldWriterWaitsForANode(t *testing.T) {
+	t.Parallel()
+	a := setUpByOwner(t, 0, "REPLICATION").Primary()
+	var last int64
+	for range 2 {
+		pgtest.Exec(t, a, "SELECT freshet.admit(), setval('freshet.set_up_at', 0), setval('freshet.addresses', 6)") // as if its writers came another way
+		shardtest.Must(t, a.Stop(t.Context()))
+		shardtest.Must(t, a.Start(t.Context()))
+		expectError(t, a, write, held)
+		since := pgtest.Value[int64](t, a, "SELECT last_value FROM freshet.held_since")
+		if since == last {
+			t.Error("the writer had the last run's deadline")
+		}
+		last = since
+	}
+}

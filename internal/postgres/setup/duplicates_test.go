@@ -32,3 +32,16 @@ func TestTheSetUpFinishesTheRestoreOfAnEarlierFormat(t *testing.T) {
 	pgtest.Exec(t, m, "INSERT INTO trips VALUES (0)")
 	release(t, m, "{0}")
 }
+
+func TestAnEarlierFormatIsRestoredInOneTransactionThatDropsTheSchemaFirst(t *testing.T) {
+	t.Parallel()
+	earlier, err := os.ReadFile("testdata/format4.sql")
+	shardtest.Must(t, err)
+	m, script := pgtest.Start(t, pgtest.Options{}).Primary(), setup.SQL(specOf(2), 0, pgshard.TierRole)
+	pgtest.Exec(t, m, tripsSQL+"; INSERT INTO trips VALUES (2, 'dumped');"+string(earlier))
+	dumped := dump(t, m, "--clean", "--if-exists")
+	pgtest.Exec(t, m, script+"UPDATE trips SET status = 'later'")
+	restore(t, m, []byte("BEGIN; DROP SCHEMA freshet CASCADE;\n"+string(dumped)+"COMMIT;"))
+	pgtest.Exec(t, m, script)
+	expect(t, m, "SELECT (format, status) FROM freshet.shard, trips", "(5,dumped)")
+}
