@@ -17,6 +17,24 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
     {{- fail (printf "config.%s is set by the chart; remove it, and see values.yaml" .) }}
   {{- end }}
 {{- end }}
+{{- /* Helm reads "!env NAME" as the text NAME. */}}
+{{- $secrets := dict }}
+{{- range $right, $secret := .Values.config.auth }}
+  {{- $_ := set $secrets (print "auth." $right) $secret }}
+{{- end }}
+{{- range list "database" "etcd" "patroni" }}
+  {{- $_ := set $secrets (print . ".password") (get $.Values.config . | default dict).password }}
+{{- end }}
+{{- range $setting, $secret := $secrets }}
+  {{- range kindIs "slice" $secret | ternary $secret (list $secret) }}
+    {{- if kindIs "string" . }}
+      {{- fail (printf "config.%s is a bare text, from which Helm may have dropped a tag such as !env; write {file: PATH} or {value: TEXT}" $setting) }}
+    {{- end }}
+  {{- end }}
+{{- end }}
+{{- if eq (toString .Values.config.zone) "ZONE" }}
+  {{- fail "config.zone is the text ZONE; write ${ZONE} for the machine's zone" }}
+{{- end }}
 {{- /* Helm reads "!= done" as "done", and drops quotes. So a where comes as a text, which only the nodes read. */}}
 {{- $config := deepCopy .Values.config }}
 {{- $tables := $config.tables }}
