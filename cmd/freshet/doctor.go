@@ -42,7 +42,7 @@ fault, and with 0 if there are only warnings.`,
 				owners, err = cluster.InspectOwners(cmd.Context(), node.Etcd)
 			}
 			view := askNode(cmd.Context(), path)
-			report := doctor.Examine(cmd.Context(), view.marked(inspection.Marked), node.Password, owners.Buckets...)
+			report := doctor.Examine(cmd.Context(), view.marked(inspection.Marked), node.Logins, owners.Buckets...)
 			report.NoteRecords(inspection.Records)
 			if report.Count(doctor.Fault) == 0 {
 				report.Findings = append(report.Findings, view.refusals()...)

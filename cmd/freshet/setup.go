@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"io"
-	"net/url"
 
 	"github.com/spf13/cobra"
 
@@ -56,7 +55,7 @@ one's first buckets have moved, so that a shard which is added again does not cl
 			if shard < spec.Routing.InitialShards {
 				spec, _ = withMembers(cmd.Context(), node) // shards that do not answer are left out
 			}
-			moved := doctor.Moved(cmd.Context(), spec, keyspace.Shard(shard), node.Password)
+			moved := doctor.Moved(cmd.Context(), spec, keyspace.Shard(shard), node.Logins)
 			_, err = io.WriteString(cmd.OutOrStdout(), setup.SQL(spec, keyspace.Shard(shard), role, moved...))
 			return err
 		},
@@ -71,18 +70,8 @@ one's first buckets have moved, so that a shard which is added again does not cl
 // roleOf returns the user that a shard's URL names. libpq's defaults are left out, because
 // they would describe whoever runs this command rather than the nodes.
 func roleOf(shard config.Shard) string {
-	var text string
 	if shard.Patroni != nil {
-		text = shard.Patroni.URL
-	} else {
-		text = shard.Members[0].URL
+		return config.UserOf(shard.Patroni.URL)
 	}
-	address, err := url.Parse(text)
-	if err != nil {
-		return ""
-	}
-	if user := address.Query().Get("user"); user != "" {
-		return user
-	}
-	return address.User.Username()
+	return config.UserOf(shard.Members[0].URL)
 }

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -55,7 +56,7 @@ type Options struct {
 }
 
 // CheckChange is given the store's description before and after a change, marks included.
-type CheckChange func(ctx context.Context, was, next config.Spec, password func(url string) string) error
+type CheckChange func(ctx context.Context, was, next config.Spec, logins config.Logins) error
 
 // Peers is the network between the nodes.
 type Peers interface {
@@ -174,8 +175,8 @@ func (c *Cluster) Failed() <-chan error {
 // Connected reports whether etcd answers. It is always true for a single node.
 func (c *Cluster) Connected() bool { return c.agent == nil || c.agent.connected.Load() }
 
-// Password is config.Node.Password for the file as last loaded.
-func (c *Cluster) Password(memberURL string) string { return c.config.Load().Password(memberURL) }
+// Logins is config.Node.Logins for the file as last loaded.
+func (c *Cluster) Logins(url string) iter.Seq[config.Login] { return c.config.Load().Logins(url) }
 
 // Warm announces that this node is warm for a Map.Target, which turns a Joining node Active.
 // It does not block, costs little to repeat, and ignores a target that is out of date.

@@ -31,7 +31,7 @@ const (
 var errUntold = fmt.Errorf("%w: some nodes might never hear of it", ErrUnsettled)
 
 // CheckReach fails unless enough members of each of some shards answer that no keeper can do without all of those.
-type CheckReach func(ctx context.Context, asker string, spec config.Spec, shards []keyspace.Shard, password func(url string) string) error
+type CheckReach func(ctx context.Context, asker string, spec config.Spec, shards []keyspace.Shard, logins config.Logins) error
 
 // displacedNode is a process that lost its place in the cluster without saying that it had stopped.
 type displacedNode struct {
@@ -170,7 +170,7 @@ func (c *Cluster) checkTold(ctx context.Context, shards ...keyspace.Shard) error
 			shards = append(shards, keyspace.Shard(shard))
 		}
 	}
-	if err := c.checkReach(ctx, string(c.self), spec, shards, c.Password); err != nil {
+	if err := c.checkReach(ctx, string(c.self), spec, shards, c.Logins); err != nil {
 		return fmt.Errorf("%w. Nodes %q are silent, and %w, so they may be cut off together and still serving. "+
 			"Bring either back, or make sure that those nodes have stopped and run freshet stopped with their names", errUntold, serving, err)
 	}

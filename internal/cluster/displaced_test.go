@@ -13,7 +13,7 @@ import (
 )
 
 // unreachable is a store of which no member answers.
-func unreachable(context.Context, string, config.Spec, []keyspace.Shard, func(string) string) error {
+func unreachable(context.Context, string, config.Spec, []keyspace.Shard, config.Logins) error {
 	return errors.New("no member answers")
 }
 

@@ -76,7 +76,7 @@ func (r *records) belies(file ownFile) bool {
 }
 
 // OtherPrimary reports whether a file has a member in service that answers as a primary, and is none of a Spec's.
-type OtherPrimary func(ctx context.Context, spec, file config.Spec, password func(url string) string) bool
+type OtherPrimary func(ctx context.Context, spec, file config.Spec, logins config.Logins) bool
 
 // listsAnotherPrimary asks the store only where belies needs the answer.
 func (c *Cluster) listsAnotherPrimary(ctx context.Context, file ownFile) bool {
@@ -85,7 +85,7 @@ func (c *Cluster) listsAnotherPrimary(ctx context.Context, file ownFile) bool {
 		file = r.following(file)
 		open = r.founding() && r.spec.Misleads(file.spec) && !r.rivalledBy(c.self, file)
 	})
-	return open && c.otherPrimary != nil && c.otherPrimary(ctx, c.View().Spec, file.spec, c.Password)
+	return open && c.otherPrimary != nil && c.otherPrimary(ctx, c.View().Spec, file.spec, c.Logins)
 }
 
 // follows reports whether the records show that the present Spec came after another. Those of the release before cannot say.

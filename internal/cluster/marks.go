@@ -104,7 +104,7 @@ func (c *Cluster) askStore(ctx context.Context, plan func(*records) (config.Spec
 	if err != nil || c.checkChange == nil {
 		return err
 	}
-	if err := c.checkChange(ctx, was, next, c.Password); err != nil {
+	if err := c.checkChange(ctx, was, next, c.Logins); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	return nil

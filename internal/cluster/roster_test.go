@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -190,7 +191,7 @@ func TestAFileChangesMembersAsFarAsTheLocksOverlap(t *testing.T) {
 				t.Fatalf("got %v, want %v", err, c.want)
 			}
 			for _, m := range a.View().Spec.Shards[0].Members {
-				if a.Password(m.URL) != "secret-"+m.Name {
+				if slices.Collect(a.Logins(m.URL))[0].Password.Reveal() != "secret-"+m.Name {
 					t.Errorf("%s has lost its password", m.Name)
 				}
 			}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -141,7 +142,7 @@ func TestAddingAShardMustKeepTheRouting(t *testing.T) {
 func TestReloadTakesLimitsAndPasswords(t *testing.T) {
 	eachKind(t, func(t *testing.T, c *Cluster, load func(string) *config.Node) {
 		must(t, reload(c, load(strings.Replace(store, "hunter2", "rotated", 1)+"origin_limit: 7\n")))
-		if got := c.Password("postgres://u@a/app"); got != "rotated" || limit(c) != 7 {
+		if got := slices.Collect(c.Logins("postgres://u@a/app"))[0].Password.Reveal(); got != "rotated" || limit(c) != 7 {
 			t.Errorf("the password is %q, and the limit %d", got, limit(c))
 		}
 	})

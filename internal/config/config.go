@@ -66,7 +66,7 @@ type Node struct {
 
 	file      *file
 	flags     Flags
-	password  Secret            // database.password
+	password  Secrets           // database.password
 	passwords map[string]Secret // taken out of URLs, by what is left of the URL
 }
 
@@ -83,15 +83,6 @@ type Etcd struct {
 // Self describes the node to the rest of the cluster.
 func (n *Node) Self() placement.Node {
 	return placement.Node{ID: placement.NodeID(n.Name), Addr: n.Advertise, HTTP: n.HTTPAdvertise, Peer: n.PeerAdvertise, Zone: n.Zone, Local: n.Local != ""}
-}
-
-// Password returns the password for a member's URL or FillURL: the one that the file had inside
-// that URL, or else database.password. If it is empty, libpq's usual sources apply.
-func (n *Node) Password(memberURL string) string {
-	if password, ok := n.passwords[memberURL]; ok {
-		return password.Reveal()
-	}
-	return n.password.Reveal()
 }
 
 // firstRealYear tells a file's date from the placeholders of reproducible builds, such as 1970 and 1980.

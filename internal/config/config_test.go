@@ -155,8 +155,8 @@ func TestASetUpDoesNotGuessTheRoutingThatAStoredFileLeftOut(t *testing.T) {
 
 func TestAURLsParametersMeanWhatTheyDoToLibpq(t *testing.T) {
 	node := parse(t, "tables: [trips]\nshards: ['postgres://u@a/app?password=old&password=a+b;c&sslcrl=/x+y&']")
-	if url := node.Spec.Shards[0].Members[0].URL; node.Password(url) != "a+b;c" || url != "postgres://u@a/app?sslcrl=%2Fx%2By" {
-		t.Errorf("got %s with the password %q", url, node.Password(url))
+	if url := node.Spec.Shards[0].Members[0].URL; passwords(node, url) != "a+b;c" || url != "postgres://u@a/app?sslcrl=%2Fx%2By" {
+		t.Errorf("got %s with the password %q", url, passwords(node, url))
 	}
 }
 
@@ -174,7 +174,7 @@ shards:
 		members[0].URL: "hunter@1", members[0].FillURL: "hunter@1", members[1].URL: "hunter2",
 		members[1].FillURL: "hunter3", members[2].URL: "hunter0",
 	} {
-		if got := node.Password(url); got != want {
+		if got := passwords(node, url); got != want {
 			t.Errorf("password of %s is %q, want %q", url, got, want)
 		}
 	}

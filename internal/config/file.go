@@ -16,7 +16,7 @@ type file struct {
 	Memory        string    `yaml:"memory"`
 	Etcd          *etcdFile `yaml:"etcd"`
 	Database      struct {
-		Password *secretSource `yaml:"password"`
+		Password *secretList `yaml:"password"`
 	} `yaml:"database"`
 	Patroni patroniFile `yaml:"patroni"`
 	Auth    authFile    `yaml:"auth"`

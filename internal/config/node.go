@@ -39,7 +39,7 @@ func (d *document) node(f *file) *Node {
 		Auth:     d.auth(f.Auth, f.Etcd != nil),
 		TLS:      d.tls("tls", f.TLS, true),
 		Patroni:  d.patroniLogin(f.Patroni),
-		password: d.secret("database.password", f.Database.Password),
+		password: d.secrets("database.password", f.Database.Password),
 	}
 	n.Spec, n.passwords = d.spec(f)
 	n.FromEnvironment = slices.Compact(d.environment)

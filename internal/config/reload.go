@@ -61,7 +61,7 @@ func (n *Node) ChangedSecrets(earlier *Node) (settings []string) {
 		"auth.metrics":       slices.Equal(n.Auth.Metrics, earlier.Auth.Metrics),
 		"patroni":            n.Patroni.equal(earlier.Patroni),
 		"tls":                sameTLS(n.TLS, earlier.TLS),
-		"database passwords": n.password == earlier.password && maps.Equal(n.passwords, earlier.passwords),
+		"database passwords": slices.Equal(n.password, earlier.password) && maps.Equal(n.passwords, earlier.passwords),
 	} {
 		if !same {
 			settings = append(settings, setting)

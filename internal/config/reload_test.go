@@ -96,7 +96,7 @@ func TestMistakesOfARollout(t *testing.T) {
 		"database:\n  password: !Hunter2":                                                       "database.password",
 		"database:\n  password: &Hunter2":                                                       "database.password",
 		"database:\n  password: @Hunter2":                                                       "line 4",
-		"database:\n  password: [Hunter2]":                                                      "database.password",
+		"database:\n  password: [[Hunter2]]":                                                    "database.password",
 		"tls: {cert: c, key: '-----BEGIN PRIVATE KEY----- Hunter2'}":                            "tls",
 		"tls: {key: k, cert: '-----BEGIN PRIVATE KEY----- Hunter2'}":                            "not its content",
 	} {

@@ -67,6 +67,20 @@ func (d *document) secret(setting string, source *secretSource) Secret {
 	return Secret(value)
 }
 
+func (d *document) secrets(setting string, sources *secretList) (secrets Secrets) {
+	if sources == nil {
+		return nil
+	}
+	if count := len(*sources); count == 0 || count > maxSecrets {
+		d.fail(setting, fmt.Sprintf("must be a secret, or a list of 1 to %d", maxSecrets))
+		return nil
+	}
+	for _, source := range *sources {
+		secrets = append(secrets, d.secret(setting, &source))
+	}
+	return secrets
+}
+
 var unsharedSecret = Secret(rand.Text())
 
 // auth resolves the secrets. They come as a set, because a right without one would be open to
@@ -92,12 +106,7 @@ func (d *document) auth(f authFile, clustered bool) Auth {
 			}
 			continue
 		}
-		if count := len(*right.sources); count == 0 || count > maxSecrets {
-			d.fail(right.setting, fmt.Sprintf("must be a secret, or a list of 1 to %d", maxSecrets))
-			continue
-		}
-		for _, source := range *right.sources {
-			secret := d.secret(right.setting, &source)
+		for _, secret := range d.secrets(right.setting, right.sources) {
 			if other := usedBy[secret]; other != "" && other != right.setting && secret != "" {
 				d.fail(right.setting, "is the same as "+other+"; every right needs a secret of its own")
 			}

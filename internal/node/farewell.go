@@ -66,7 +66,7 @@ func (f *farewells) follow(n *node, was, is *cluster.View) {
 			*f = append(*f, d)
 			go func() {
 				defer end()
-				n.bidFarewell(ctx, is, postgres.Target{Spec: was.Spec, Shard: shard, Member: member, Node: string(n.id), Password: n.cluster.Password})
+				n.bidFarewell(ctx, is, postgres.Target{Spec: was.Spec, Shard: shard, Member: member, Node: string(n.id), Logins: n.cluster.Logins})
 			}()
 		}
 	}

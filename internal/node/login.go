@@ -50,7 +50,7 @@ func (n *node) tryLogins(ctx context.Context) {
 			}
 		}
 		try, cancel := context.WithTimeout(ctx, readyPatience)
-		logins := doctor.TryLogins(try, cfg.Name, spec, shards, cfg.Password)
+		logins := doctor.TryLogins(try, cfg.Name, spec, shards, cfg.Logins)
 		cancel()
 		for i, shard := range shards {
 			accepted[shard] = logins[i].Accepted

@@ -74,7 +74,7 @@ func startRunner(n *node, view *cluster.View, cfg keeper.Config) *runner {
 	}
 	r.filler = fill.New(fill.Options{
 		Run:    func(work func(postgres.Task)) { n.loop.Run(func(task *reactor.Task) { work(task) }) },
-		Direct: direct, ApplicationName: "freshet:" + string(n.id) + ":fill", Password: n.cluster.Password,
+		Direct: direct, ApplicationName: "freshet:" + string(n.id) + ":fill", Logins: n.cluster.Logins,
 	})
 	r.probed, r.queries = map[int]postgres.Identity{}, queries{}
 	r.keeper = keeper.New(clock.Now(), cfg, rand.Uint64(), r)
@@ -159,5 +159,5 @@ func (r *runner) target(member int) postgres.Target {
 	spec := r.spec
 	spec.Tables = *r.tables.Load()
 	return postgres.Target{Spec: spec, Shard: r.shard, Member: member, Node: string(r.node.id), Pending: &r.node.keepers.pending,
-		Password: r.node.cluster.Password}
+		Logins: r.node.cluster.Logins}
 }

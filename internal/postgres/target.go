@@ -39,9 +39,8 @@ type Target struct {
 	Member int
 	// Node is the connecting node's name.
 	Node string
-	// Password, if set, is asked for a URL's at each connection, so that a reload reaches them all. Its
-	// answer replaces any that libpq's files and variables would supply.
-	Password func(url string) string
+	// Logins, if set, is asked at each connection, so that a reload reaches them all.
+	Logins config.Logins
 	// Pending, if set, is the memory in which streams and scouts hold open transactions. Otherwise each has its own.
 	Pending *changes.Memory
 	// Probed, if set, is what connections must reach.
@@ -114,7 +113,7 @@ func (t Target) Connect(ctx context.Context, session ConnOptions) (*pgconn.PgCon
 	if session.Wrap != nil {
 		WrapSockets(cfg, session.Wrap)
 	}
-	conn, err := Dial(ctx, cfg)
+	conn, err := LogIn(ctx, cfg, t.Config().URL, t.Logins)
 	if err != nil || session.Physical {
 		return conn, err
 	}
@@ -135,6 +134,26 @@ func Dial(ctx context.Context, cfg *pgconn.Config) (*pgconn.PgConn, error) {
 		return nil, dialError{err}
 	}
 	return conn, nil
+}
+
+// LogIn is Dial with each of a URL's logins in turn, until one is not refused. If all are, it returns the first refusal.
+func LogIn(ctx context.Context, cfg *pgconn.Config, url string, logins config.Logins) (*pgconn.PgConn, error) {
+	const invalidAuthorization, refusedByPgBouncer = "28", "08P01"
+	if logins == nil {
+		return Dial(ctx, cfg)
+	}
+	var refusal error
+	for login := range logins(url) {
+		attempt := cfg.Copy()
+		attempt.User, attempt.Password = cmp.Or(login.User, cfg.User), cmp.Or(login.Password.Reveal(), cfg.Password)
+		attempt.Database = cmp.Or(cfg.Database, cfg.User)
+		conn, err := Dial(ctx, attempt)
+		if code := SQLState(err); !strings.HasPrefix(code, invalidAuthorization) && code != refusedByPgBouncer {
+			return conn, err
+		}
+		refusal = cmp.Or(refusal, err)
+	}
+	return nil, refusal
 }
 
 type dialError struct{ error }
@@ -161,9 +180,6 @@ func (t Target) ParseURL(url string) (*pgconn.Config, error) {
 	cfg, err := libpq.Parse(url)
 	if err != nil {
 		return nil, fmt.Errorf("read the member's URL: %w", err)
-	}
-	if t.Password != nil {
-		cfg.Password = cmp.Or(t.Password(url), cfg.Password)
 	}
 	if cfg.ConnectTimeout == 0 {
 		cfg.ConnectTimeout = connectTimeout

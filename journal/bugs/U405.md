@@ -10,7 +10,10 @@ Three nodes with passwords in their URLs were reloaded 6 s apart. One reader had
 The first reload gives every node the new URLs through etcd, but not the password. Each other node lacks that until its own reload. Only the first node's login is checked.
 
 ## Fix
-None was tried. With one `database.password` for both roles, no read was refused.
+If a URL that its own file lacks refuses a node, it logs in as its file says for that server. The old role lasts until the last step anyway.
+
+## Cost
+Until its reload, each new connection of such a node is first refused, which PostgreSQL logs.
 
 ## Test
-`TestNoReadIsRefusedBetweenTheReloadsThatBringARoleWithItsOwnPassword` is an expected failure. It showed the bug in 3 runs of 4, and in none of 3 with one password.
+`TestNoReadIsRefusedBetweenTheReloadsThatBringARoleWithItsOwnPassword` and `TestANodeFallsBackOnItsOwnLoginOnlyAtTheSameServer`.

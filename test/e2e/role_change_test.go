@@ -5,9 +5,26 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/freshet/freshet/internal/lab/knownbug"
 )
+
+func demandPasswords(t *testing.T, s *shard) {
+	check(t, os.WriteFile(filepath.Join(s.Primary().DataDir, "pg_hba.conf"), []byte("host all,replication all all scram-sha-256\n"), 0o600))
+	s.set(s.Primary(), "work_mem", "5MB") // which shows when it has reloaded
+}
+
+func TestNoStrictReadIsRefusedWhenALoneServersPasswordChanges(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	s := c.shards[0]
+	s.exec("ALTER ROLE freshet PASSWORD 'old'")
+	demandPasswords(t, s)
+	c.settings = "database: {password: [new, old]}"
+	c.start(1)
+	c.awaitFresh()
+	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 0))
+	s.exec("ALTER ROLE freshet PASSWORD 'new'; UPDATE trips SET rev = 1 WHERE id = 1")
+	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 1))
+}
 
 func TestNoReadIsRefusedBetweenTheReloadsThatBringARoleWithItsOwnPassword(t *testing.T) {
 	t.Parallel()
@@ -15,8 +32,7 @@ func TestNoReadIsRefusedBetweenTheReloadsThatBringARoleWithItsOwnPassword(t *tes
 	s := c.shards[0]
 	logInAs := func(login string) { s.listed[0].url = strings.Replace(s.Primary().TierURL, "freshet@", login+"@", 1) }
 	s.exec("ALTER ROLE freshet PASSWORD 'old'; CREATE ROLE heir LOGIN REPLICATION PASSWORD 'new'")
-	check(t, os.WriteFile(filepath.Join(s.Primary().DataDir, "pg_hba.conf"), []byte("host all,replication all all scram-sha-256\n"), 0o600))
-	s.set(s.Primary(), "work_mem", "5MB") // which shows when it has reloaded
+	demandPasswords(t, s)
 	logInAs("freshet:old")
 	c.start(3)
 	c.awaitFresh()
@@ -35,5 +51,5 @@ func TestNoReadIsRefusedBetweenTheReloadsThatBringARoleWithItsOwnPassword(t *tes
 		}
 	}
 	c.follows("trips:100", tripRow(100, 0))
-	knownbug.Expect(t, "U405", knownbug.ByChance(refusal))
+	check(t, refusal)
 }

@@ -20,21 +20,21 @@ const changeTimeout = time.Second
 
 // CheckChange asks the servers whether a change of the store's description is a slip that would
 // stop reads: one that takes a working primary out of service, lists it under another shard or with a login that it refuses, or leaves buckets with no shard.
-func CheckChange(ctx context.Context, was, next config.Spec, password func(url string) string) error {
-	if err := checkNumbers(ctx, was, next, password); err != nil {
+func CheckChange(ctx context.Context, was, next config.Spec, logins config.Logins) error {
+	if err := checkNumbers(ctx, was, next, logins); err != nil {
 		return err
 	}
 	if len(next.Shards) < len(was.Shards) {
-		if err := checkCovered(ctx, next, password); err != nil {
+		if err := checkCovered(ctx, next, logins); err != nil {
 			return err
 		}
 	}
 	for s := range keyspace.Shard(min(len(was.Shards), len(next.Shards))) {
-		staying := inService(next, s, password)
-		leaving := slices.DeleteFunc(inService(was, s, password), func(t postgres.Target) bool {
+		staying := inService(next, s, logins)
+		leaving := slices.DeleteFunc(inService(was, s, logins), func(t postgres.Target) bool {
 			return slices.ContainsFunc(staying, func(other postgres.Target) bool { return other.Config().URL == t.Config().URL })
 		})
-		if len(leaving) == len(inService(was, s, password)) {
+		if len(leaving) == len(inService(was, s, logins)) {
 			if err := checkLogin(ctx, staying); err != nil {
 				return err
 			}
@@ -59,11 +59,11 @@ func checkLogin(ctx context.Context, members []postgres.Target) error {
 }
 
 // CheckReach is a cluster.CheckReach. A proof needs every member in service, or under a quorum all but one.
-func CheckReach(ctx context.Context, asker string, spec config.Spec, shards []keyspace.Shard, password func(url string) string) error {
+func CheckReach(ctx context.Context, asker string, spec config.Spec, shards []keyspace.Shard, logins config.Logins) error {
 	var members []postgres.Target
 	lacking := map[keyspace.Shard]int{}
 	for _, s := range shards {
-		serving := inService(spec, s, password)
+		serving := inService(spec, s, logins)
 		if members, lacking[s] = append(members, serving...), 1; spec.Shards[s].Acks == config.AcksQuorum {
 			lacking[s] = min(2, len(serving))
 		}
@@ -83,16 +83,16 @@ func CheckReach(ctx context.Context, asker string, spec config.Spec, shards []ke
 }
 
 // OtherPrimary is a cluster.OtherPrimary. One server may have two addresses, so servers are told apart by when they started.
-func OtherPrimary(ctx context.Context, spec, file config.Spec, password func(url string) string) bool {
+func OtherPrimary(ctx context.Context, spec, file config.Spec, logins config.Logins) bool {
 	var others []postgres.Target
 	for s := range keyspace.Shard(min(len(spec.Shards), len(file.Shards))) {
-		others = append(others, slices.DeleteFunc(inService(file, s, password), func(t postgres.Target) bool { return spec.Shards[s].Awaits(t.Config()) })...)
+		others = append(others, slices.DeleteFunc(inService(file, s, logins), func(t postgres.Target) bool { return spec.Shards[s].Awaits(t.Config()) })...)
 	}
 	for i, other := range ask(ctx, others) {
 		if !other.primary {
 			continue
 		}
-		own := ask(ctx, inService(spec, others[i].Shard, password))
+		own := ask(ctx, inService(spec, others[i].Shard, logins))
 		if slices.ContainsFunc(own, answer.given) && !slices.ContainsFunc(own, func(a answer) bool { return a.started == other.started }) {
 			return true
 		}
@@ -101,10 +101,10 @@ func OtherPrimary(ctx context.Context, spec, file config.Spec, password func(url
 }
 
 // checkNumbers asks each server that is new to its shard which shard it was set up as.
-func checkNumbers(ctx context.Context, was, next config.Spec, password func(url string) string) error {
+func checkNumbers(ctx context.Context, was, next config.Spec, logins config.Logins) error {
 	var arriving []postgres.Target
 	for s := range keyspace.Shard(len(next.Shards)) {
-		arriving = append(arriving, slices.DeleteFunc(inService(next, s, password), func(t postgres.Target) bool {
+		arriving = append(arriving, slices.DeleteFunc(inService(next, s, logins), func(t postgres.Target) bool {
 			return int(s) < len(was.Shards) && slices.ContainsFunc(was.Shards[s].Members, func(m config.Member) bool { return m.URL == t.Config().URL })
 		})...)
 	}
@@ -116,10 +116,10 @@ func checkNumbers(ctx context.Context, was, next config.Spec, password func(url 
 	return nil
 }
 
-func checkCovered(ctx context.Context, next config.Spec, password func(url string) string) error {
+func checkCovered(ctx context.Context, next config.Spec, logins config.Logins) error {
 	var members []postgres.Target
 	for s := range keyspace.Shard(len(next.Shards)) {
-		members = append(members, inService(next, s, password)...)
+		members = append(members, inService(next, s, logins)...)
 	}
 	owned, heard := map[keyspace.Bucket]bool{}, make([]bool, len(next.Shards))
 	for i, a := range ask(ctx, members) {
@@ -145,15 +145,15 @@ func checkCovered(ctx context.Context, next config.Spec, password func(url strin
 	return fmt.Errorf("no shard that stays owns buckets %s; move them before you remove their shard", orphans)
 }
 
-func listed(spec config.Spec, shard keyspace.Shard, password func(url string) string) (targets []postgres.Target) {
+func listed(spec config.Spec, shard keyspace.Shard, logins config.Logins) (targets []postgres.Target) {
 	for i := range spec.Shards[shard].Members {
-		targets = append(targets, postgres.Target{Spec: spec, Shard: shard, Member: i, Node: "doctor", Password: password})
+		targets = append(targets, postgres.Target{Spec: spec, Shard: shard, Member: i, Node: "doctor", Logins: logins})
 	}
 	return targets
 }
 
-func inService(spec config.Spec, shard keyspace.Shard, password func(url string) string) []postgres.Target {
-	return slices.DeleteFunc(listed(spec, shard, password), func(t postgres.Target) bool { return t.Config().Out })
+func inService(spec config.Spec, shard keyspace.Shard, logins config.Logins) []postgres.Target {
+	return slices.DeleteFunc(listed(spec, shard, logins), func(t postgres.Target) bool { return t.Config().Out })
 }
 
 // answer is what a member says of itself. It is zero if the member does not answer.

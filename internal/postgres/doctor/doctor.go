@@ -50,15 +50,15 @@ type Report struct {
 	Findings []Finding `json:"findings"`
 }
 
-// Examine checks every member that is not marked out, and that no other is a primary. Password gives the password for a URL.
+// Examine checks every member that is not marked out, and that no other is a primary.
 // Remembered is what the nodes have seen of the buckets, by bucket.
-func Examine(ctx context.Context, spec config.Spec, password func(url string) string, remembered ...origin.Owner) Report {
+func Examine(ctx context.Context, spec config.Spec, logins config.Logins, remembered ...origin.Owner) Report {
 	report := Report{Shards: len(spec.Shards), Findings: []Finding{}}
 	shards, marked := make([][]*member, len(spec.Shards)), make([][]*member, len(spec.Shards))
 	var group errgroup.Group
 	group.SetLimit(parallelMembers)
 	for s := range shards {
-		for _, target := range listed(spec, keyspace.Shard(s), password) {
+		for _, target := range listed(spec, keyspace.Shard(s), logins) {
 			m := &member{Member: target.Config(), target: target}
 			if m.Out {
 				marked[s] = append(marked[s], m)

@@ -22,7 +22,7 @@ const admit = "SELECT freshet.admit()"
 // expect examines a store, which must have exactly one finding for each wanted piece of text.
 func expect(t *testing.T, spec config.Spec, wanted ...string) Report {
 	t.Helper()
-	report := Examine(t.Context(), spec, func(string) string { return "" })
+	report := Examine(t.Context(), spec, nil)
 	ok := len(report.Findings) == len(wanted)
 	for _, want := range wanted {
 		ok = ok && slices.ContainsFunc(report.Findings, func(f Finding) bool {

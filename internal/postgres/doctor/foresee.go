@@ -11,7 +11,7 @@ import (
 )
 
 // Foresee is the part of Examine that needs no set-up and no rights: what each shard's first server lacks.
-func Foresee(ctx context.Context, spec config.Spec, password func(url string) string) Report {
+func Foresee(ctx context.Context, spec config.Spec, logins config.Logins) Report {
 	report := Report{Shards: len(spec.Shards), Members: len(spec.Shards), Findings: []Finding{}}
 	shards := make([][]*member, len(spec.Shards))
 	var group errgroup.Group
@@ -20,7 +20,7 @@ func Foresee(ctx context.Context, spec config.Spec, password func(url string) st
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, memberTimeout)
 			defer cancel()
-			target := listed(spec, keyspace.Shard(s), password)[0]
+			target := listed(spec, keyspace.Shard(s), logins)[0]
 			m := &member{Member: target.Config(), target: target}
 			m.server, m.serverErr = describe(ctx, target, m.URL)
 			// Nodes will log in as the set-up's role, and not as this one.

@@ -190,7 +190,7 @@ func describe(ctx context.Context, target postgres.Target, url string) (server, 
 		return server{}, err
 	}
 	cfg.RuntimeParams["application_name"] = target.ApplicationName(postgres.Doctor)
-	conn, err := postgres.Dial(ctx, cfg)
+	conn, err := postgres.LogIn(ctx, cfg, url, target.Logins)
 	if err != nil {
 		return server{}, err
 	}

@@ -74,7 +74,7 @@ func TestAChangeMayNotListAShardUnderAnotherNumber(t *testing.T) {
 	swapped.Shards = []config.Shard{spec.Shards[1], spec.Shards[0]}
 	lone.Shards, doubled.Shards = spec.Shards[:1], []config.Shard{spec.Shards[0], spec.Shards[0]}
 	change := func(was, next config.Spec) error {
-		return CheckChange(t.Context(), was, next, func(string) string { return "" })
+		return CheckChange(t.Context(), was, next, nil)
 	}
 	for _, slip := range [][2]config.Spec{{spec, swapped}, {lone, doubled}} {
 		// A member that is slow to answer holds up no change.
@@ -92,7 +92,7 @@ func TestAChangeMayNotGiveAShardALoginThatItRefuses(t *testing.T) {
 	next := with(shard, func(s *config.Shard) {
 		s.Members[0].URL = strings.Replace(s.Members[0].URL, "//"+pgshard.TierRole, "//second", 1)
 	})
-	change := func() error { return CheckChange(t.Context(), shard.Spec, next, func(string) string { return "" }) }
+	change := func() error { return CheckChange(t.Context(), shard.Spec, next, nil) }
 	isRefused := func(reason string) {
 		shardtest.Await(t, reason, func() bool { return strings.Contains(fmt.Sprint(change()), reason) })
 	}

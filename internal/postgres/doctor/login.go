@@ -39,15 +39,15 @@ type Login struct {
 }
 
 // TryLogins returns a Login for each of some shards.
-func TryLogins(ctx context.Context, node string, spec config.Spec, shards []keyspace.Shard, password func(url string) string) []Login {
-	logins := make([]Login, len(shards))
+func TryLogins(ctx context.Context, node string, spec config.Spec, shards []keyspace.Shard, logins config.Logins) []Login {
+	outcomes := make([]Login, len(shards))
 	var group errgroup.Group
 	group.SetLimit(parallelMembers)
 	for i, shard := range shards {
-		group.Go(func() error { logins[i] = tryLogin(ctx, node, inService(spec, shard, password)); return nil })
+		group.Go(func() error { outcomes[i] = tryLogin(ctx, node, inService(spec, shard, logins)); return nil })
 	}
 	_ = group.Wait()
-	return logins
+	return outcomes
 }
 
 func tryLogin(ctx context.Context, node string, members []postgres.Target) Login {

@@ -12,7 +12,7 @@ import (
 // Moved lists the buckets that a shard would begin with, and that the other shards know to have moved. So a shard that
 // takes the number of a removed one does not claim them again. Only a store whose initial_shards is stated can have
 // lost a shard, and only then are the others asked. Those that do not answer are left out.
-func Moved(ctx context.Context, spec config.Spec, shard keyspace.Shard, password func(url string) string) (moved keyspace.Buckets) {
+func Moved(ctx context.Context, spec config.Spec, shard keyspace.Shard, logins config.Logins) (moved keyspace.Buckets) {
 	initial := spec.Routing.InitialShards
 	if int(shard) >= initial {
 		return nil
@@ -20,7 +20,7 @@ func Moved(ctx context.Context, spec config.Spec, shard keyspace.Shard, password
 	var others []postgres.Target
 	for s := range keyspace.Shard(len(spec.Shards)) {
 		if s != shard {
-			others = append(others, inService(spec, s, password)...)
+			others = append(others, inService(spec, s, logins)...)
 		}
 	}
 	answers := ask(ctx, others)

@@ -111,7 +111,7 @@ func TestBucketsAreNotGivenBackToAShardThatHasLostTheirRows(t *testing.T) {
 	taken := origin.Tenure{Shard: 1, Epoch: 3}
 	remembered := []origin.Owner{2: {Served: taken, Latest: taken, Released: origin.Tenure{Shard: 0, Epoch: 2}}}
 	examine := func() []Finding {
-		return Examine(t.Context(), spec, func(string) string { return "" }, remembered...).Findings
+		return Examine(t.Context(), spec, nil, remembered...).Findings
 	}
 	findings := examine()
 	if len(findings) != 1 || !strings.Contains(findings[0].Fix, "if shard 1 has the latest rows, there: SELECT freshet.seize(ARRAY[2], 3)") {

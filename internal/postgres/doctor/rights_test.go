@@ -32,7 +32,7 @@ func TestALoginThatCouldAdmitNoPrimaryIsAFaultAndStopsARoll(t *testing.T) {
 	shard.Exec("CREATE ROLE other LOGIN REPLICATION PASSWORD 'other' IN ROLE pg_use_reserved_connections; GRANT SELECT ON trips TO other")
 	spec := with(shard, func(s *config.Shard) { s.Members[0].URL = shardtest.URLOf(t, shard.Primary(), "other") })
 	login := func() Login {
-		return TryLogins(t.Context(), "n0", spec, []keyspace.Shard{0}, func(string) string { return "" })[0]
+		return TryLogins(t.Context(), "n0", spec, []keyspace.Shard{0}, nil)[0]
 	}
 	const fix = "GRANT freshet TO other"
 	if report := expect(t, spec, fix); report.Count(Fault) != 1 || login().Refusal == nil {

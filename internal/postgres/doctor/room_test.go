@@ -31,7 +31,7 @@ func TestShardsOnOneServerEachNeedTheirRoom(t *testing.T) {
 	spec := shard.Spec
 	spec.Shards = []config.Shard{spec.Shards[0], other}
 	want := "max_wal_senders leaves room for 10, and the tier uses up to 32"
-	report := Examine(t.Context(), spec, func(string) string { return "" })
+	report := Examine(t.Context(), spec, nil)
 	if !slices.ContainsFunc(report.Findings, func(f Finding) bool { return f.Problem == want }) {
 		t.Errorf("got %+v", report.Findings)
 	}

@@ -90,9 +90,6 @@ func configure(member string, options Options) (*pgconn.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	if options.Password != nil {
-		config.Password = cmp.Or(options.Password(member), config.Password)
-	}
 	config.ValidateConnect = nil // The lease says which role the member must have.
 	// A pooler refuses most start-up parameters, so the other settings come later.
 	if slices.Contains(options.Direct, member) {
@@ -119,7 +116,7 @@ func connect(ctx context.Context, task postgres.Task, member string, options Opt
 	}
 	dialing, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	pg, err := postgres.Dial(dialing, config)
+	pg, err := postgres.LogIn(dialing, config, member, options.Logins)
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
@@ -27,9 +28,9 @@ type Options struct {
 	Run func(work func(postgres.Task))
 	// ApplicationName labels the connections in pg_stat_activity.
 	ApplicationName string
-	// Password, if set, gives the password for a member's URL.
+	// Logins, if set, gives those for a member's URL.
 	// It is asked at each connection attempt.
-	Password func(member string) string
+	Logins config.Logins
 	// Direct lists the URLs that are known to have no pooler in the way.
 	Direct []string
 	// MaxConnsPerMember defaults to 3. Connections are opened when leases queue up.

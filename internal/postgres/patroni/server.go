@@ -35,7 +35,7 @@ func examineAll(ctx context.Context, node *config.Node, members []config.Member)
 	var asking sync.WaitGroup
 	for i := range members {
 		asking.Go(func() {
-			servers[i] = examine(ctx, postgres.Target{Spec: spec, Member: i, Node: node.Name, Password: node.Password})
+			servers[i] = examine(ctx, postgres.Target{Spec: spec, Member: i, Node: node.Name, Logins: node.Logins})
 		})
 	}
 	asking.Wait()

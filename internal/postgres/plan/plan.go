@@ -82,7 +82,7 @@ func Make(ctx context.Context, q Request) (*Plan, error) {
 		return nil, err
 	}
 
-	p := &Plan{Tables: []*Table{}, Report: doctor.Foresee(ctx, s.login.Spec, s.login.Password)}
+	p := &Plan{Tables: []*Table{}, Report: doctor.Foresee(ctx, s.login.Spec, s.login.Logins)}
 	for _, r := range relations {
 		if len(wanted) == 0 || slices.Contains(wanted, r.Relation) {
 			base, known := where.place(r)

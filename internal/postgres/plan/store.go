@@ -65,7 +65,7 @@ func (s *store) survey(ctx context.Context) ([]relation, error) {
 	var mu sync.Mutex
 	all, from := map[sqltext.Relation]relation{}, map[sqltext.Relation]keyspace.Shard{}
 	err := s.each(func(shard keyspace.Shard) error {
-		conn, err := postgres.Target{Spec: s.login.Spec, Shard: shard, Node: "plan", Password: s.login.Password}.Connect(ctx, session)
+		conn, err := postgres.Target{Spec: s.login.Spec, Shard: shard, Node: "plan", Logins: s.login.Logins}.Connect(ctx, session)
 		if err != nil {
 			return err
 		}
