@@ -17,3 +17,7 @@ If only some of the usual ports are taken, the nodes' ports are no longer consec
 
 ## Test
 `TestSandboxesThatStartTogetherAllFindPorts`. Its trigger is a race: it failed 1 run of 6 without the fix. 96 sandboxes that merely started together did not show it.
+
+## Other programs
+A claim keeps only sandboxes away, and it came seconds before the node listened. The usual port is now chosen once the store is up. Another program can still take it while the node's process starts.
+`TestAnotherProgramMayTakeTheUsualPortWhileTheStoreStarts` failed before.

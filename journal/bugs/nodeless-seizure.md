@@ -24,3 +24,4 @@ The question after each query reads up to 15 notes. In one run of each on a busy
 
 ## Test
 `TestWithNoNodeASeizureIsToldFromAMove`, `TestWithNoNodeARestartIsToldFromARestore`, `TestWithNoNodeARestoredDumpIsReported` and `TestAtZeroAnOlderSetUpOrNoneStopsNoQuery`.
+`TestAQueryDoesNotHideARestoreThatNoEventTriggerSaw` covers [birthmarks](V406.md).

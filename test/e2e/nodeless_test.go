@@ -173,3 +173,13 @@ func TestWithNoNodeACrashIsNoLoss(t *testing.T) {
 	})
 	knownbug.Expect(t, "nodeless-crash", knownbug.ByChance(complain(got == "1", "the reader got %s", got)))
 }
+
+func TestAQueryDoesNotHideARestoreThatNoEventTriggerSaw(t *testing.T) {
+	variants(t, map[string]string{"a partition": "part", "a table": "trips"}, func(t *testing.T, table string) {
+		c := withNoEventTriggers(t, table, "interlock: off")
+		loser, a := c.restoreAlone(table), nodeless{c, freshettest.New(t).Client}
+		a.gone.Close()
+		c.shards[0].exec(plainRole)
+		a.gets(c.shards[0], "lost 0", loser)
+	})
+}

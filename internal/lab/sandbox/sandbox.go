@@ -92,9 +92,9 @@ func (s *Sandbox) start(ctx context.Context) error {
 	if err := s.makeSocketDir(); err != nil {
 		return err
 	}
-	// The ports come first, so that a clash is reported at once.
-	for range s.opts.Nodes {
-		if _, err := s.addNode(); err != nil {
+	// Ports that were asked for come first, so that a clash is reported at once.
+	if !s.opts.OrAnyPort {
+		if err := s.addFirstNodes(); err != nil {
 			return err
 		}
 	}
@@ -105,6 +105,10 @@ func (s *Sandbox) start(ctx context.Context) error {
 		if err := s.opts.Prepare(ctx, s); err != nil {
 			return err
 		}
+	}
+	// The usual ones come last, since a claim keeps only other sandboxes away.
+	if err := s.addFirstNodes(); err != nil {
+		return err
 	}
 	if err := s.startNodes(ctx, s.allNodes()); err != nil {
 		return err
@@ -119,6 +123,15 @@ func (s *Sandbox) start(ctx context.Context) error {
 	s.published = true
 	s.publishing.Unlock()
 	return s.publish()
+}
+
+func (s *Sandbox) addFirstNodes() error {
+	for range s.opts.Nodes - len(s.allNodes()) {
+		if _, err := s.addNode(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *Sandbox) startStore(ctx context.Context) error {

@@ -24,6 +24,11 @@ BEGIN
         EXCEPT SELECT prrelid FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid WHERE pubname = 'freshet' OFFSET 0) unlisted
       WHERE freshet.unpublishable(relation) IS NULL) THEN
     restored := -1;
+  ELSIF NOT freshet.follows_ddl() AND EXISTS (
+      SELECT FROM pg_description JOIN pg_constraint c ON (objoid, classoid) = (c.oid, c.tableoid) JOIN pg_class t ON t.oid = conrelid, freshet.birthmark_start(relname) start
+      WHERE description ^@ start AND description <> start || conrelid AND pg_has_role(relowner, 'USAGE')
+        AND coalesce(pg_partition_root(conrelid), conrelid) IN (SELECT relation FROM freshet.keys)) THEN
+    restored := -1;
   END IF;
   RETURN json_build_object('Notes', freshet.runs(), 'Restored', greatest(restored, 0), 'Restoring', restored < 0,
     'Recovered', pg_last_wal_replay_lsn() IS NOT NULL, 'Age', (extract(epoch FROM clock_timestamp() - began) * 1e9)::bigint);
