@@ -142,6 +142,12 @@ func (s *fills) resulted(now clock.Instant, result *protocol.Result) {
 		s.feed.View().Lower([]byte(entry.Key), &meta, max(result.LastCommit, s.feed.Need(entry.Key)))
 	}
 	usable = usable && (result.Outcome == origin.Found || result.Outcome == origin.Absent || entry.TooLarge)
+	evidence := fresh.OwnEvidence(&meta, result)
+	if usable && result.Unchanged != 0 {
+		// A failover may discard the log that the row was read at, and its readers have then lost nothing.
+		meta = s.feed.AsOf(l, entry.Key, meta, max(result.Unchanged, s.feed.Need(entry.Key)))
+		evidence.Backdate(&meta)
+	}
 	wq := s.waiting.queues[entry.Key]
 	if usable && !s.cache.Claims(now, result) && (wq != nil || !s.alreadyHas(now, entry)) {
 		if wq == nil {
@@ -157,7 +163,7 @@ func (s *fills) resulted(now clock.Instant, result *protocol.Result) {
 	wq.want = want{seen: result.Lease}
 	s.waiting.dismiss(now, wq, func(w *waiter) bool {
 		var pass fresh.Pass
-		if usable && l.Satisfy(s.feed.View(), fresh.OwnEvidence(&meta, result), w.terms(), &pass) {
+		if usable && l.Satisfy(s.feed.View(), evidence, w.terms(), &pass) {
 			answer := Answer{Row: row}
 			if meta.List || meta.Sole {
 				answer.Row = list.JSON(row)

@@ -12,10 +12,13 @@ Only the nodes' memory had where the quorum's word began. That was no reason to 
 ## Fix
 The account has that position, is stored when it changes, and gives it to a node that starts beside the same run.
 
+That left nodes with no etcd. But `freshet.token` waits until the replicas have its very position. So a writer's token past a fork shows the loss by itself, and no longer gets the quorum's excuse.
+The Go client's token waits only by its record's commit. If that fails, it now says so by lying two bytes past a record's end, and keeps the excuse. So does every token under def741c's set-up.
+
 ## Cost
-One more field in the account, which def741c ignores, and a write to etcd when it changes. Nodes that are all killed before that write, or have no etcd, still forget it.
+One more field in the account, which def741c ignores, and a write to etcd when it changes. def741c's Go client now also waits for the replicas to have its token's position.
 
 ## Test
 `TestANodeThatStartsRemembersWhatTheRunAcknowledgedWithNoQuorum` failed before. A first fix only read the account, and the tester's script showed that it was never written.
 
-`TestANodeWithoutEtcdThatRestartsReportsTheLossOfAWriteThatOnlyACloneHad` is an expected failure for the node without etcd. It gave the older row in 4 runs of 4, and `LOST` in one run with the restart left out.
+`TestANodeWithoutEtcdThatRestartsReportsTheLossOfAWriteThatOnlyACloneHad` gave the older row in 4 runs of 4 before the second fix, and passes.

@@ -5,9 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
-	"github.com/freshet/freshet/internal/model/token"
 )
 
 // Servers from one image share their system identifier, and two restores into them take the same oids.
@@ -66,7 +64,11 @@ func TestANodeWithoutEtcdThatRestartsReportsTheLossOfAWriteThatOnlyACloneHad(t *
 	silent.Kill()
 	s.set(clone, "primary_conninfo", old.DSN+"&application_name="+silent.Name)
 	s.redirect(successor, nil)
-	loser := token.Unrecorded(c.tokenOf(old, 1, 1))
+	s.setRev(1, 1)
+	tx, err := pgtest.Connect(t, old.DSN).Begin(t.Context()) // in which a token gets no record
+	check(t, err)
+	var loser string
+	check(t, tx.QueryRow(t.Context(), "SELECT freshet.token('trips:1')").Scan(&loser))
 	time.Sleep(bound) // Nothing shows when the node has seen that no member has the write.
 	clone.Kill()
 	c.stopAllNodes()
@@ -79,5 +81,5 @@ func TestANodeWithoutEtcdThatRestartsReportsTheLossOfAWriteThatOnlyACloneHad(t *
 	s.redirect(silent, successor)
 	eventually(t, func() error { return successor.Exec(t.Context(), "UPDATE trips SET rev = 1 WHERE id = 3") }) // once it is admitted
 	c.follows("trips:1", tripRow(1, 0))
-	knownbug.Expect(t, "Z404", knownbug.ByChance(c.untold(c.resume(loser), "trips:1")))
+	check(t, c.untold(c.resume(loser), "trips:1"))
 }

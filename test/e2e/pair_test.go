@@ -70,5 +70,5 @@ func TestAReaderOfAnUntouchedRowLosesNothingWithLogThatNoReplicaHad(t *testing.T
 	s.set(s.Members[1], "synchronous_standby_names", "")
 	c.follows("trips:3", tripRow(3, 0))
 	eventually(t, read)
-	knownbug.Expect(t, "Z405", knownbug.ByChance(lost))
+	check(t, lost)
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
@@ -18,10 +19,18 @@ func (s *Shard) backdate(now clock.Instant, l *fresh.Layout, entry *protocol.Ent
 	if entry.Since == 0 || now.Sub(v.Horizon) > PollInterval+behindAge || meta.Timeline != v.History.Timeline {
 		return
 	}
-	older := *meta
-	v.Lower([]byte(entry.Key), &older, max(entry.Since, s.fence.lastChange(entry.Key), s.Facts.Since, l.Route(meta.Bucket).From, v.History.Began()))
-	if older.Upper < meta.Upper && older.Upper <= v.Applied {
+	if older := s.AsOf(l, entry.Key, *meta, entry.Since); older.Upper <= v.Applied {
 		*meta = older
-		meta.OwnHorizon = 0 // It said that no earlier write lies past the old lower bound.
 	}
+}
+
+// AsOf lowers an entry's bounds toward a position since which its row has stayed the same.
+func (s *Shard) AsOf(l *fresh.Layout, key string, meta memory.Meta, since wal.LSN) memory.Meta {
+	older := meta
+	s.next.Lower([]byte(key), &older, max(since, s.fence.lastChange(key), s.Facts.Since, l.Route(meta.Bucket).From, s.next.History.Began()))
+	if older.Upper == meta.Upper {
+		return meta
+	}
+	older.OwnHorizon = 0 // It said that no earlier write lies past the old lower bound.
+	return older
 }

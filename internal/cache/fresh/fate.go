@@ -68,7 +68,9 @@ func (v *View) infer(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 		return lostIf(v.confirmed(arrived)), 0
 	case at.LSN > r.shared && g.replaced != nil: // It may have been upgraded.
 		return doubtful, end
-	case at.LSN > r.shared && r.outlives(v.History) && !seam.Lacks(r.shared):
+	case at.LSN > r.shared && r.outlives(v.History) && part.Confirmed() && g.Current == 0: // The next primary's notes will tell.
+		return doubtful, end
+	case at.LSN > r.shared && r.outlives(v.History) && !seam.Lacks(r.shared) && !g.confirmedPast(part, r.shared):
 		return foreign, end
 	case at.LSN > r.shared && !part.Exact && g.idleAt(r, at.LSN): // A writer may have changed what no feed shows.
 		return foreign, end
@@ -99,6 +101,11 @@ func (r *run) outlives(history wal.History) bool {
 	return history.Descends(r.History) && (r.Safe <= fork && !slices.Contains(history.Targeted, r.History.Timeline) || flaw.On(flaw.Excuse))
 }
 
+// confirmedPast reports whether a part past a fork itself shows that the failover lost log which a quorum had. Notes show that the set-up is new enough to tell.
+func (g *Lineage) confirmedPast(part *token.Part, fork wal.LSN) bool {
+	return part.Confirmed() && len(g.notes) > 0 && g.notedFrom() < fork
+}
+
 // idleAt reports whether a position of a timeline that was given up has just the rows that its fork has, and the fork has survived:
 //
 //  1. B is promoted at 100, and takes no write. A session reads a row there, as of 120.
@@ -124,7 +131,7 @@ func (g *Lineage) surelyHas(r *run, lsn wal.LSN) bool {
 func (v *View) judgeStranger(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 	g, at := &v.Lineage, part.Place()
 	fork, onHistory := v.History.End(at.Timeline)
-	kept := onHistory && (at.LSN <= fork || v.Quorum && v.failedOver(at.Timeline)) || v.Quorum && flaw.On(flaw.Undone)
+	kept := onHistory && (at.LSN <= fork || v.Quorum && v.failedOver(at.Timeline) && !g.confirmedPast(part, fork)) || v.Quorum && flaw.On(flaw.Undone)
 	verdict := lostIf(v.confirmed(arrived) && g.progress.Seen >= arrived)
 	switch n := g.noteOf(part.Incarnation); {
 	case at.LSN < g.floor():

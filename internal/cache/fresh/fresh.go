@@ -135,6 +135,9 @@ func OwnEvidence(meta *memory.Meta, result *protocol.Result) *Evidence {
 		certain: result.Certain, absent: meta.Absent, tooLarge: meta.TooLarge, list: meta.List, asked: result.Asked}
 }
 
+// Backdate gives the value the version of an entry with lower bounds.
+func (e *Evidence) Backdate(meta *memory.Meta) { e.version = board.Version(meta) }
+
 // Evidence works out what is known of a stored entry: its OwnEvidence and, if it is tracked, the shard's position and horizon.
 func (v *View) Evidence(key []byte, meta *memory.Meta, into *Evidence) {
 	through, fresh := meta.Lower, meta.OwnHorizon

@@ -50,9 +50,9 @@ type grant struct {
 	fill                          origin.Fill
 	// end is the lowest that secureBound has found.
 	end wal.LSN
-	// lastCommit is as in protocol.Result.
-	lastCommit wal.LSN
-	certain    bool
+	// lastCommit and unchanged are as in protocol.Result.
+	lastCommit, unchanged wal.LSN
+	certain               bool
 	// since is as in protocol.Entry.
 	since wal.LSN
 }
@@ -342,7 +342,9 @@ func (gd *Guard) confirm(now clock.Instant, g *grant) bool {
 	if !durable || !gd.ofItsRun(g) || gd.ledger.Newest().At < g.filledAt {
 		return false
 	}
-	g.lastCommit = lastCommit
+	if g.lastCommit = lastCommit; g.lease.Primary && kept < upper {
+		g.unchanged = kept
+	}
 	gd.publish(now, g)
 	return true
 }
@@ -388,6 +390,9 @@ func (gd *Guard) sendResult(n *feed.Node, g *grant) {
 	result := g.terms.Result(g.lease, g.fill, n.ClockBy(g.ownHorizonAt))
 	result.Published, result.LastCommit, result.Certain = g.filledAt, g.lastCommit, g.certain
 	result.Entry.Since = g.since
+	if unchanged := cmp.Or(g.unchanged, g.fill.Upper); unchanged < result.Entry.Upper {
+		result.Unchanged = unchanged
+	}
 	if i := indexOfAsker(g.askers, n); i >= 0 {
 		result.Asked = g.askers[i].sent
 		if n.ClockBy(g.ownHorizonAt) == 0 {

@@ -148,10 +148,11 @@ func (c *client) write(s step, key *pgmodel.Key) {
 func (c *client) committed(receipt pgmodel.Receipt, byKey bool) {
 	var parts []token.Part
 	part := token.Part{Shard: receipt.Record.Shard.Number, Epoch: receipt.Epoch, Position: receipt.Position}
+	loose := receipt.Position.LSN != receipt.Record.End // No replica need have the log past the commit.
 	if !c.world.setup.Unnamed {
 		part.Incarnation, part.Exact = token.IncarnationOf(receipt.Booted), true
 		part.Database = token.DatabaseOf(receipt.Record.System())
-		if receipt.Recorded {
+		if receipt.Recorded || loose {
 			part.Position.LSN++
 		}
 	}
@@ -165,7 +166,11 @@ func (c *client) committed(receipt pgmodel.Receipt, byKey bool) {
 			c.world.logf("client%d wrote %s v%d at %v", c.id, v.Key.Name, v.Number, receipt.Record.Position())
 		}
 	}
-	c.add(string(token.Append(nil, parts)))
+	text := string(token.Append(nil, parts))
+	if loose {
+		text = token.Unrecorded(text)
+	}
+	c.add(text)
 }
 
 // read gets some keys with one token, each from a node of its own choosing.

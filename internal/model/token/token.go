@@ -65,8 +65,8 @@ func (p *Part) Asks() wal.LSN {
 	lsn := p.Position.LSN
 	if lsn%wal.Page == wal.Page-1 && p.Exact && lsn != wal.Never {
 		return lsn + 1
-	} else if p.Recorded() {
-		return lsn - 1
+	} else if p.Recorded() || p.lacksItsRecord() {
+		return lsn - lsn%recordAlignment
 	}
 	return lsn
 }
@@ -83,8 +83,8 @@ func (p *Part) Recorded() bool {
 // Place returns a part's position as it would be with no such record.
 func (p *Part) Place() wal.Position {
 	at := p.Position
-	if p.Recorded() {
-		if at.LSN--; at.LSN%wal.Page == 0 {
+	if p.Recorded() || p.lacksItsRecord() {
+		if at.LSN = p.Asks(); at.LSN%wal.Page == 0 {
 			at.LSN--
 		}
 	}
@@ -108,10 +108,21 @@ func Unrecorded(text string) string {
 		return text
 	}
 	for i := range parts {
-		parts[i].Position = parts[i].Place()
+		if p := &parts[i]; p.Recorded() {
+			p.Position.LSN++
+		}
 	}
 	return string(Append(nil, parts))
 }
+
+// lacksItsRecord reports whether Unrecorded made a part. It lies two bytes past a record's end.
+func (p *Part) lacksItsRecord() bool {
+	return p.Exact && p.Position.LSN%recordAlignment == 2 && p.Position.LSN > 2
+}
+
+// Confirmed reports whether a quorum's replicas had all the log up to a writer's part when it was given. One that lacks
+// its record can lie past that, by the commits of others. So can any of the Go client under def741c's set-up.
+func (p *Part) Confirmed() bool { return p.Exact && !p.lacksItsRecord() }
 
 // unread is set in the LSN with which freshet.token makes an open part.
 const unread wal.LSN = 1 << 47

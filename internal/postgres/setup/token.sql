@@ -90,6 +90,7 @@ DECLARE
   -- The call began its transaction, which so commits before the client has the token. Only then can it record the position.
   -- In any other, the record would not be durable, and its transaction id could keep a keeper from opening a stream.
   recording  boolean := observed;
+  recorded   boolean;
   whole      text;
   opened     text;
   token      text;
@@ -134,21 +135,24 @@ BEGIN
     flushed := flushed - ((flushed - '0/0') % 8192 = 0)::integer;
     target := CASE WHEN target IS NOT NULL THEN flushed END;
   END IF;
-  -- An observed commit is itself past the target, and may not have waited.
+  recording := recording AND target IS NOT NULL AND freshet.may_note_reach();
+  -- An earlier Go client may hand the token on before the record's commit.
+  recorded := recording AND (NOT observed OR current_query() COLLATE "C" LIKE '%/* ends its transaction */');
+  -- An observed commit is itself past the target, and may not have waited. The record's commit waits for the rest: see token.Part.Confirmed.
   IF (freshet.compiled()->'quorum')::boolean AND target IS NOT NULL
-      AND NOT freshet.await_quorum((CASE WHEN observed AND freshet.knows_commits_wait() THEN target ELSE flushed END)) THEN
+      AND NOT freshet.await_quorum((CASE WHEN observed AND recorded AND freshet.knows_commits_wait() THEN target ELSE flushed END)) THEN
     RAISE 'no token: this shard is declared with acks: quorum, but too few synchronous replicas hold its log, so a failover could undo the commit'
       USING ERRCODE = 'object_not_in_prerequisite_state';
   END IF;
 
-  IF recording AND target IS NOT NULL AND freshet.may_note_reach() THEN
+  IF recording THEN
     IF observed THEN
       PERFORM freshet.note_reach(true);
     ELSE
       PERFORM freshet.note_reach_at_commit();
     END IF;
-    -- One byte past a record's end says so: see token.Part.Recorded. An earlier Go client may hand the token on before that commit.
-    IF NOT observed OR current_query() COLLATE "C" LIKE '%/* ends its transaction */' THEN
+    -- One byte past a record's end says so: see token.Part.Recorded.
+    IF recorded THEN
       flushed := flushed + (flushed - '0/0')::bigint % 2 + 1;
     END IF;
   END IF;
