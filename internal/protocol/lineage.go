@@ -42,6 +42,8 @@ type Run struct {
 	InterludeAfter origin.ServerTime `codec:"ignorable" json:",omitempty"`
 	// Followed is how far a feed brought its log with no gap and no commit. Changed is where it was seen to have a commit to a cached table, or its note.
 	Followed, Changed wal.LSN `codec:"ignorable" json:",omitempty"`
+	// Watched says that some node was in touch with the keepers from its last answer until the next run's first.
+	Watched bool `codec:"ignorable" json:",omitempty"`
 }
 
 // Restored says that a dump had replaced the database's contents by a position of a run, and gave them a heritage. It is zero if none has.
@@ -74,6 +76,9 @@ func (r *Run) Is(other *Run) bool { return r.Booted == other.Booted && r.History
 func (r *Run) Learn(other *Run) bool {
 	wrote, kept, held, safe, twin := r.Wrote, r.Kept, r.Held, r.Safe, r.Twin
 	restored, further := r.Restored, other.Followed > r.Followed || other.Changed > r.Changed
+	if other.Watched && !r.Watched {
+		r.Watched, further = true, true
+	}
 	r.Followed, r.Changed = max(r.Followed, other.Followed), max(r.Changed, other.Changed)
 	r.Twin, r.Restored = max(twin, other.Twin), restored.Join(other.Restored)
 	if r.Recovery = cmp.Or(r.Recovery, other.Recovery); held < other.Held {

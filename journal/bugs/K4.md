@@ -1,7 +1,14 @@
 # K4: A lost write can get no LOST (partly open)
 
 The notes of [D208](D208.md) and [recorded tokens](../recorded-tokens.md) have since closed most of this. The last history was a copy from the middle of a run that is restored, writes only uncached tables past the token, and crashes, all unseen.
-`TestARestoreFromTheMiddleOfARunAndACrashThatNoNodeSawAreReported` was expected to fail, and passes. It is still open for tokens with no record: `TestARestoreThatLooksLikeACrashIsReportedToAReader` is expected to fail.
+`TestARestoreFromTheMiddleOfARunAndACrashThatNoNodeSawAreReported` was expected to fail, and passes.
+
+For tokens with no record the rule is now that a crash or a promotion may have been of such a copy. Past its last record, a run is kept only if some node heard its keepers from that run's last answer to the next one's first (`Watched`).
+`TestARestoreThatLooksLikeACrashIsReportedToAReader` was expected to fail, and passes. The cost is a needless `LOST` for those tokens after a crash or failover that no node watched, as in a power cut of nodes and database. That failed 2 of 400 seeds before the judge allowed it.
+
+Still open: nodes run throughout, and cannot reach the copy until it has crashed. They see a primary fall silent, and return recovered with more log. So they do after every crash under load, which must give no `LOST`.
+`TestACopyThatPassesATokenOutOfReachAndCrashesIsReported` is expected to fail. A scout could look for the last known commit in the WAL. That was not tried.
+
 The rest of this page is from before both.
 
 ## Found by

@@ -15,5 +15,7 @@ A record vouches for no position that another run was seen to write, unless that
 ## Cost
 A write that a second restore brings back can get `LOST`, if the first restore's log had passed it and the second's is longer still.
 
+That was [H506](H506.md), so the rule and its test are gone. [U401](U401.md)'s random number has taken its place.
+
 ## Test
-`TestARecordVouchesForNoPositionThatAnotherRunWasSeenToWrite`, which failed before.
+`TestALossThatANodeReportedOutlastsTheRestartsOfNodeAndServer`.

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
@@ -145,7 +144,7 @@ func TestARestoreThatLooksLikeACrashIsReportedToAReader(t *testing.T) {
 	c.killNodes()
 	s.restoreAndCrash(copied)
 	c.launch()
-	knownbug.Expect(t, "K4", c.untold(c.resume(loser), "trips:1"))
+	check(t, c.untold(c.resume(loser), "trips:1"))
 }
 
 // restoreAndCrash leaves no trace of the restore, since the log grows back with no write to a cached table.

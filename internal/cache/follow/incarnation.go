@@ -38,6 +38,8 @@ type logIdentity struct {
 	// currentAt is when a keeper last knew a member of a quorum to be current. That needs neither a primary nor a stream.
 	currentAt    clock.Instant
 	verifiedRuns verifiedRuns
+	// A keeper last reported at reportedAt. Before backAt none had for a while.
+	reportedAt, backAt clock.Instant
 	// rewinds counts the times that the node went on from an earlier position.
 	rewinds int
 	// accountsRead is the layout's RecordedSince when the node last looked at etcd's accounts, and recalledAt is a time since then.
@@ -53,6 +55,11 @@ type logIdentity struct {
 // that fed it may be gone, and their successors know nothing of what came before.
 func (s *Shard) adoptLog(now clock.Instant, report *protocol.Report) bool {
 	before := s.incarnation
+	if now.Sub(s.reportedAt) > protocol.Bound {
+		s.backAt = now
+	}
+	s.reportedAt = now
+	s.next.Lineage.Watch(max(before.Seen, s.next.BootedAt) >= s.backAt)
 	s.next.Lineage.Apply(s.next.Applied, s.lastCommit)
 	if theirs := &report.Incarnation; s.next.Applied <= before.Held || theirs.Booted == before.Booted && theirs.Seen > before.Seen {
 		s.followed = min(s.next.Applied, before.Held)

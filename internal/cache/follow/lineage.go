@@ -49,6 +49,8 @@ type contents struct {
 	system   wal.SystemID
 	badge    keyspace.Badge
 	heritage origin.Heritage
+	// noted is what the notes first said under that heritage.
+	noted origin.Contents
 }
 
 // noteContents looks for such a restore in facts that are about to be served. In the middle of one they have no heritage.
@@ -58,10 +60,13 @@ func (s *Shard) noteContents(facts *protocol.Facts) (restored bool) {
 		return false
 	}
 	before := s.contents
-	s.contents = contents{s.next.History.System, o.Badge, o.Heritage}
+	s.contents = contents{s.next.History.System, o.Badge, o.Heritage, g.Contents()}
+	if before.heritage == o.Heritage && before.noted != 0 {
+		s.contents.noted = before.noted
+	}
 	restored = before.system == s.contents.system && before.badge == o.Badge && before.heritage != o.Heritage
 	if restored {
-		g.Restore(protocol.Restored{Heritage: o.Heritage, At: facts.Since})
+		g.RestoreSince(before.noted, protocol.Restored{Heritage: o.Heritage, At: facts.Since})
 	}
 	return restored
 }

@@ -3,6 +3,7 @@ package fresh
 import (
 	"slices"
 
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -18,6 +19,33 @@ func (g *Lineage) Restore(restored protocol.Restored) {
 	g.runs = slices.Clone(g.runs)
 	g.runs[len(g.runs)-1].Restored = g.Restored().Join(restored)
 	g.measure()
+}
+
+// RestoreSince is Restore for a node that knows only that it came after some contents. The notes may tell which runs were before it.
+func (g *Lineage) RestoreSince(before origin.Contents, restored protocol.Restored) {
+	if before == 0 || before == g.Contents() || !slices.ContainsFunc(g.notes, func(n origin.Note) bool { return n.Replaced }) {
+		g.Restore(restored)
+		return
+	}
+	g.runs = slices.Clone(g.runs)
+	for i := range g.runs {
+		if r := &g.runs[i]; g.noteOf(r.name) < 0 {
+			r.cut(wal.SeamAt(wal.Reset), true)
+		} else if floor := g.notedFloor(r.name); floor != 0 {
+			r.Restored = r.Restored.Join(protocol.Restored{Heritage: restored.Heritage, At: floor})
+		}
+	}
+	g.measure()
+}
+
+// Contents is that of the current run's note, or zero.
+func (g *Lineage) Contents() origin.Contents { return contentsOf(g.notes) }
+
+func contentsOf(notes []origin.Note) origin.Contents {
+	if len(notes) == 0 {
+		return 0
+	}
+	return notes[len(notes)-1].Contents
 }
 
 // Restored returns the current run's last such restore, or zero.
@@ -46,7 +74,11 @@ func (g *Lineage) floor() wal.LSN { return max(g.Restored().At, g.tableRestored)
 func (g *Lineage) measureFloors() {
 	floor := g.tableRestored
 	for i, r := range slices.Backward(g.runs) {
-		if g.runs[i].floor = max(floor, r.Restored.At, g.notedFloor(r.name)); r.Restored.At != 0 && r.Restored.At <= r.shared {
+		noted := g.notedFloor(r.name)
+		if noted != wal.Never && r.Restored.At != 0 {
+			noted = 0 // A note is made only at the first write, so nodes may have a closer bound.
+		}
+		if g.runs[i].floor = max(floor, r.Restored.At, noted); r.Restored.At != 0 && r.Restored.At <= r.shared {
 			floor = wal.Never
 		}
 	}

@@ -145,7 +145,7 @@ func (v *View) judgeStranger(part *token.Part, arrived clock.Instant) (fate, wal
 	case n < 0, at.LSN < g.notedFloor(part.Incarnation):
 	case g.notes[n].Upgraded && at.LSN <= g.notedEnd(n) && v.mayPrecedeUpgrade(part):
 		return foreign, fork
-	case g.unguardedRecovery(n, at.LSN), part.Exact && part.Incarnation != g.Current && min(at.LSN, fork) > g.Resumed():
+	case part.Exact && part.Incarnation != g.Current && min(at.LSN, fork) > g.Resumed():
 	case !g.notes[n].Upgraded && kept && min(at.LSN, fork) <= g.notedEnd(n):
 		return foreign, fork
 	}

@@ -57,6 +57,8 @@ type Progress struct {
 	NextXID            origin.XID
 	// Followed and Changed are as in protocol.Run.
 	Followed, Changed wal.LSN
+	// watching says that the node has heard its keepers ever since the run last answered.
+	watching bool
 	// recalled is Unquorate in the account that the node started with.
 	recalled wal.LSN
 }
@@ -83,7 +85,7 @@ type run struct {
 // Advance notes news of the current run.
 func (g *Lineage) Advance(progress Progress) {
 	progress.Followed, progress.Changed = g.progress.Followed, g.progress.Changed
-	progress.recalled = g.progress.recalled
+	progress.recalled, progress.watching = g.progress.recalled, g.progress.watching
 	g.progress = progress
 }
 
@@ -97,6 +99,9 @@ func (g *Lineage) Apply(applied wal.LSN, lastCommit origin.Landmark) {
 		p.Followed = max(p.Followed, applied)
 	}
 }
+
+// Watch notes whether the node would have seen another run since the current one last answered.
+func (g *Lineage) Watch(watching bool) { g.progress.watching = watching }
 
 // Resumed is where the current run began to write, or a later position.
 func (g *Lineage) Resumed() wal.LSN { return g.start.Resumed }
@@ -217,6 +222,7 @@ func (g *Lineage) edit() {
 	current := &g.runs[len(g.runs)-1]
 	current.Twin, current.NextXID = max(current.Twin, g.progress.Twin), g.progress.NextXID
 	current.Followed, current.Changed = max(current.Followed, g.progress.Followed), max(current.Changed, g.progress.Changed)
+	current.Watched = g.progress.watching
 	if g.progress.Idle.Through > current.Idle.Through {
 		current.Idle = g.progress.Idle
 	}

@@ -70,21 +70,51 @@ func (g *Lineage) notedEnd(i int) wal.LSN {
 		return wal.Never
 	}
 	note, next := g.notes[i], g.notes[i+1]
-	if g.resetSince(note) {
+	if g.resetSince(i) {
 		return wal.Reset
 	}
-	promoted := slices.ContainsFunc(g.history.Forks, func(fork wal.Position) bool { return note.Began < fork.LSN && fork.LSN <= next.Began })
-	// A run that makes no note takes the sign of a recovery with it, so nodes remember that.
-	remembered := slices.ContainsFunc(g.runs, func(r run) bool { return r.InterludeAfter == note.Booted && g.missed(r.Interlude) })
-	if !promoted && (remembered || g.missed(next.Interlude)) {
+	promoted, interlude := g.promoted(note, next), g.interlude(note, next)
+	// Whatever has replayed log may have been a copy from the middle of the run.
+	replayed := interlude != 0 || (promoted || next.Recovered) && note.Upgraded == next.Upgraded
+	if replayed && !g.watched(note, next) || !promoted && g.missed(interlude) {
 		return max(note.Began, note.Reach)
 	}
 	return next.Began
 }
 
+func (g *Lineage) promoted(note, next origin.Note) bool {
+	return slices.ContainsFunc(g.history.Forks, func(fork wal.Position) bool { return note.Began < fork.LSN && fork.LSN <= next.Began })
+}
+
+// interlude returns a recovery between two notes, or zero. A run that makes no note takes the sign of that with it, so nodes remember it.
+func (g *Lineage) interlude(note, next origin.Note) origin.Recovery {
+	for _, r := range g.runs {
+		if r.InterludeAfter == note.Booted && g.missed(r.Interlude) {
+			return r.Interlude
+		}
+	}
+	return next.Interlude
+}
+
 // missed reports whether there was a recovery, and no node saw its run.
 func (g *Lineage) missed(recovery origin.Recovery) bool {
 	return recovery != 0 && !slices.ContainsFunc(g.runs, func(r run) bool { return r.Recovery == recovery })
+}
+
+// watched reports whether some node saw each run give way to the next, from one note to another.
+func (g *Lineage) watched(note, next origin.Note) bool {
+	from := slices.IndexFunc(g.runs, func(r run) bool { return r.Booted == note.Booted })
+	if from < 0 {
+		return false
+	}
+	for _, r := range g.runs[from:] {
+		if r.Booted == next.Booted || r.Start.Replayed > next.Began {
+			break
+		} else if !r.Watched {
+			return false
+		}
+	}
+	return true
 }
 
 // notedFloor returns where a run's surviving writes begin. A dump has replaced those before.
@@ -101,14 +131,16 @@ func (g *Lineage) notedFloor(name token.Incarnation) (floor wal.LSN) {
 	return floor
 }
 
-// resetSince reports whether pg_resetwal has thrown log away since a run. A note may then have outlived the rows.
-func (g *Lineage) resetSince(note origin.Note) bool {
+// resetSince reports whether pg_resetwal may have thrown log away since a note, which can then have outlived the rows.
+// If no node saw that start, all that shows is a recovery, and a log that goes on in a later segment.
+func (g *Lineage) resetSince(i int) bool {
+	note := g.notes[i]
+	if i+1 < len(g.notes) {
+		if next := g.notes[i+1]; g.missed(g.interlude(note, next)) && !g.promoted(note, next) && !next.Adjoins(note, g.segment()) {
+			return true
+		}
+	}
 	return slices.ContainsFunc(g.runs, func(r run) bool { return r.Start.Replayed == wal.Reset && r.Booted > note.Booted })
-}
-
-// unguardedRecovery reports whether a position lies between a note's reach and a recovery, where a restored copy could have taken any write with no note.
-func (g *Lineage) unguardedRecovery(i int, lsn wal.LSN) bool {
-	return i+1 < len(g.notes) && g.notes[i+1].Recovered && g.notes[i].Reach < lsn && lsn < g.notes[i].GuardedFrom
 }
 
 // measureNotes works out how much of each earlier run the notes leave. Past a fork that is for the history to say.

@@ -82,15 +82,3 @@ func TestARecordFromPastThePresentRunsStartVouchesForNothing(t *testing.T) {
 		t.Errorf("fate %d", got)
 	}
 }
-
-func TestARecordVouchesForNoPositionThatAnotherRunWasSeenToWrite(t *testing.T) {
-	history := wal.History{System: 1, Timeline: 1}
-	v := viewAfter(begins(history, protocol.Incarnation{Booted: firstRun, Resumed: 50}, 500),
-		begins(history, protocol.Incarnation{Booted: secondRun, Resumed: 100}, 700),
-		begins(history, protocol.Incarnation{Booted: thirdRun, Resumed: 750}, 900), func(v *View) {
-			v.Lineage.Heed([]origin.Note{{Booted: firstRun, Began: 200, Reach: 400}, {Booted: thirdRun, Began: 800}}, 0)
-		}, advances(Progress{Held: 900, Seen: arrival}))
-	if got := v.fateOfWrite(firstRun, 1, 401); got != lost {
-		t.Errorf("fate %d", got)
-	}
-}

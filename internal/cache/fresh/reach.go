@@ -1,8 +1,6 @@
 package fresh
 
 import (
-	"slices"
-
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -21,21 +19,13 @@ func (v *View) hasRecordOf(part *token.Part) bool {
 	if r := g.find(part); g.Restored().At != 0 || part.Position.LSN < max(g.floor(), g.notedFloor(part.Incarnation)) || r != nil && part.Position.LSN < r.floor {
 		return false
 	}
-	for _, note := range g.notes {
+	for i, note := range g.notes {
 		ours := !note.Replaced && (note.Upgraded || part.Database == 0 || part.Database == token.DatabaseOf(v.History.System))
 		if ours && token.IncarnationOf(note.Booted) == part.Incarnation && part.Asks() <= note.Reach {
-			return !g.resetSince(note) && !g.anotherWrote(part)
+			return !g.resetSince(i) && part.Asks() <= g.Resumed()
 		}
 	}
 	return false
-}
-
-// anotherWrote reports whether the log at a part's position is another run's. The part's record has then come by a dump.
-func (g *Lineage) anotherWrote(part *token.Part) bool {
-	at := part.Asks()
-	return at > g.Resumed() || slices.ContainsFunc(g.runs, func(r run) bool {
-		return r.name != part.Incarnation && r.Start.Resumed < at && at <= min(r.Held, r.shared) && !r.Kept.Lacks(r.Held)
-	})
 }
 
 // recordedEnd returns a position past which the database has no record of a run. One that is older than the notes ended before the first began.

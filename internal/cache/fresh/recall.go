@@ -59,7 +59,7 @@ func (g *Lineage) Recall(badge keyspace.Badge, current protocol.Incarnation, sin
 	g.Learn(then.Earlier())
 	g.Restore(then.Restored())
 	if account.Badge == badge && account.History.System == g.history.System && heritage != 0 && heritage != current.Heritage {
-		g.Restore(protocol.Restored{Heritage: current.Heritage, At: since})
+		g.RestoreSince(contentsOf(account.Notes), protocol.Restored{Heritage: current.Heritage, At: since})
 	}
 }
 

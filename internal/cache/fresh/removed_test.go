@@ -88,7 +88,7 @@ func TestALossInARunThatTheNodeNeverSawOutlivesItsShard(t *testing.T) {
 	} {
 		sick := &View{Shard: 1, Badge: ours}
 		begins(forkAt(500), protocol.Incarnation{Booted: secondRun, Resumed: 500}, 900)(sick)
-		noted(origin.Note{Booted: firstRun})(sick)
+		noted(origin.Note{Booted: firstRun, Reach: 500})(sick)
 		shards := []*Shard{new(Shard), new(Shard)}
 		shards[0].Store(new(View))
 		shards[1].Store(sick)

@@ -3,7 +3,6 @@ package sim
 import (
 	"slices"
 
-	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
@@ -23,19 +22,4 @@ func (p *process) shareAccounts() {
 			w.accounts[i] = account
 		}
 	}
-}
-
-// forgotten reports whether neither etcd nor a running node knows the run that a part names.
-func (w *World) forgotten(part *token.Part) bool {
-	accounts := slices.Clone(w.accounts)
-	for _, n := range w.nodes {
-		if p := n.process; p != nil {
-			account, _ := p.cache.Present(p.now(), part.Shard)
-			accounts = append(accounts, account)
-		}
-	}
-	named := func(r protocol.Run) bool {
-		return token.IncarnationOf(r.Booted) == part.Incarnation && r.History.Timeline == part.Position.Timeline
-	}
-	return !slices.ContainsFunc(accounts, func(account protocol.Remains) bool { return slices.ContainsFunc(account.Runs, named) })
 }

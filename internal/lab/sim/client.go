@@ -341,7 +341,8 @@ func (w *World) placesGivenUp(sent, returned []byte) (places []check.Place) {
 	after, _ := token.Parse(nil, returned)
 	for _, p := range before {
 		if !slices.ContainsFunc(after, func(kept token.Part) bool { return reflect.DeepEqual(kept, p) }) {
-			places = append(places, check.Place{Shard: w.store.Shards[p.Shard], Position: p.Position, Run: p.Incarnation, Writer: p.Exact, Recorded: p.Recorded(), Forgotten: w.forgotten(&p)})
+			known, watched := w.remembered(&p)
+			places = append(places, check.Place{Shard: w.store.Shards[p.Shard], Position: p.Position, Run: p.Incarnation, Writer: p.Exact, Recorded: p.Recorded(), Forgotten: !known, Watched: watched})
 		}
 	}
 	return places

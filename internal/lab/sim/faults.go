@@ -41,6 +41,7 @@ func (w *World) last(d time.Duration, undo func(), format string, args ...any) {
 
 func (w *World) killNode(n *node, d time.Duration) {
 	w.kill(n)
+	w.lostANode = true
 	w.expire(n, d)
 	w.last(d, func() { w.start(n) }, "%s is killed", n.id)
 }
@@ -62,6 +63,7 @@ func (w *World) restartNode(n *node, d time.Duration) {
 
 func (w *World) pauseNode(n *node, d time.Duration) {
 	n.awake.Shut()
+	w.lostANode = true
 	w.expire(n, d)
 	w.last(d, n.awake.Open, "%s is paused", n.id)
 }
@@ -95,6 +97,7 @@ func (w *World) cutFromNodes(n *node, in, out bool, d time.Duration) {
 			paths = append(paths, path{from: n, to: other})
 		}
 	}
+	w.lostANode = true
 	w.cut(paths, d, "%s is cut off from the nodes (in: %t, out: %t)", n.id, in, out)
 }
 

@@ -118,6 +118,8 @@ type World struct {
 	clients  []*client
 	// noAccounts says that none is written.
 	noAccounts bool
+	// lostANode says that one has been killed, paused or cut off from the others.
+	lostANode bool
 	// unanswered counts the reads that wait on a living node.
 	unanswered int
 	// lasting counts faults that have not ended.

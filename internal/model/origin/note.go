@@ -16,14 +16,18 @@ type Note struct {
 	Made bool
 	// Replaced says that the note has come by a dump or a template, and Upgraded that it is from another cluster.
 	Replaced, Upgraded bool
-	// Contents is a digest of the set-up's tables, which a dump makes anew.
-	Contents uint32 `codec:"ignorable"`
+	Contents           Contents `codec:"ignorable"`
 	// Recovery is the present run's own, if it has had one.
 	Recovery Recovery
 	// Recovered says that the run began with one, or as a replica.
 	Recovered bool `codec:"ignorable"`
 	// Interlude is one that came after the note before, and before this run. It may have been of a restored copy.
 	Interlude Recovery
+}
+
+// Adjoins reports whether the run began in a segment that an earlier one had reached. After pg_resetwal none does.
+func (n Note) Adjoins(earlier Note, segment wal.LSN) bool {
+	return !earlier.Replaced && n.Began/segment == max(earlier.Began, earlier.Reach)/segment
 }
 
 // NoteStamp tells a present run's note from its others, and from those of other runs.
@@ -44,3 +48,6 @@ func StampOfNotes(notes []Note) NoteStamp {
 
 // Recovery names one from a crash, or is zero.
 type Recovery uint32
+
+// Contents is a digest of the set-up's tables, which a dump makes anew.
+type Contents uint32

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres"
 )
 
@@ -21,4 +22,10 @@ func loadNotes(ctx context.Context, conn *pgconn.PgConn) (notes []origin.Note, e
 	}
 	err = json.Unmarshal([]byte(rows[0][0]), &notes)
 	return notes, err
+}
+
+// ruleOutReset reports whether the notes show the present run to have gone on in the last one's segment.
+func ruleOutReset(notes []origin.Note, segment wal.LSN) bool {
+	n := len(notes)
+	return n > 1 && notes[n-1].Booted != notes[n-2].Booted && notes[n-1].Adjoins(notes[n-2], segment)
 }

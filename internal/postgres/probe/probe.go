@@ -211,6 +211,9 @@ type reading struct {
 func (p *Prober) complete(ctx context.Context, r reading, wasLocked origin.Locks) (origin.Sample, error) {
 	sample := r.Sample
 	sample.Catalog, sample.Ownership, sample.Notes = p.known.catalog, p.known.ownership, p.known.notes
+	if sample.Recovered == wal.Reset && ruleOutReset(sample.Notes, sample.Segment) {
+		sample.Recovered = 0
+	}
 	sample.LockedAnew = sample.Locked.Without(p.session.unbroken(wasLocked))
 	sample.NextXID, sample.Straddled = origin.XID(p.known.writers.nextXID), p.known.writers.straddled
 	sample.Unsettled = r.unsettled.Tables(sample.Catalog)

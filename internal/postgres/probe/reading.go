@@ -147,7 +147,8 @@ func (s *connection) addRun(sample *origin.Sample, before positions) {
 	if s.page < wal.Page {
 		sample.Recovered = 0 // A record that a crash tore would pass for lost log.
 	}
-	if s.logReset {
+	const segmentHeaderBytes = 40
+	if s.logReset && s.resumed%s.segment <= segmentHeaderBytes { // pg_resetwal begins a segment.
 		sample.Recovered = wal.Reset
 	}
 	sample.Connection, sample.FirstXID = s.id, s.firstXID

@@ -102,6 +102,8 @@ type Place struct {
 	Recorded bool
 	// Forgotten says that no running node knows the run, nor etcd.
 	Forgotten bool
+	// Watched says that a node saw it give way to the next.
+	Watched bool
 }
 
 func (p Place) String() string {
@@ -119,7 +121,7 @@ func (p Place) looksDiscarded() bool {
 	case !noted:
 		return p.Forgotten || p.Shard.CommittedInherited(p.Run)
 	}
-	return p.Forgotten && end != wal.Never && p.Shard.Unguarded(p.Position.LSN)
+	return !p.Watched && end != wal.Never && !p.Shard.HasRecordPast(p.Run, p.Position.LSN)
 }
 
 // mayBeReported reports whether a place may be called lost. For one that was recorded, nothing but the truth will do.

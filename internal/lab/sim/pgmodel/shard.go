@@ -115,8 +115,10 @@ func (s *Shard) Remembers(run token.Incarnation, end wal.LSN) bool {
 	return noted && slices.ContainsFunc(s.Primary.log, func(r *Record) bool { return r.End == end && r.Run == run })
 }
 
-// Unguarded reports whether the interlock was off at a position, or has been since.
-func (s *Shard) Unguarded(lsn wal.LSN) bool { return lsn < s.Primary.shownNotes()[0].GuardedFrom }
+// HasRecordPast reports whether the store has recorded that a run got to a position.
+func (s *Shard) HasRecordPast(run token.Incarnation, lsn wal.LSN) bool {
+	return slices.ContainsFunc(s.Primary.notes(), func(n origin.Note) bool { return token.IncarnationOf(n.Booted) == run && n.Reach >= lsn })
+}
 
 // CommittedInherited reports whether a run has committed what an earlier one prepared.
 func (s *Shard) CommittedInherited(run token.Incarnation) bool { return slices.Contains(s.heirs, run) }

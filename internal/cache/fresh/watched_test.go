@@ -1,0 +1,74 @@
+package fresh
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
+)
+
+func watches(v *View) { v.Lineage.Watch(true) }
+
+func TestPastItsLastRecordARunIsKeptOnlyIfANodeWatchedItsRecovery(t *testing.T) {
+	first := origin.Note{Booted: 1, Began: 100, Reach: 200}
+	for name, c := range map[string]struct {
+		events []event
+		last   origin.Note
+	}{
+		"a crash":    {[]event{writes(2, 1000, 1100)}, origin.Note{Booted: 2, Began: 1000, Recovered: true}},
+		"a failover": {[]event{begins(forkAt(1000), protocol.Incarnation{Booted: 2}, 1100)}, origin.Note{Booted: 2, Began: 1000, Recovered: true}},
+		"a crash and a restart": {[]event{writes(2, 1000, 1100), heeds(first, origin.Note{Booted: 2, Began: 1000, Recovered: true, Recovery: 7}), writes(3, 1200, 1300)},
+			origin.Note{Booted: 3, Began: 1200, Interlude: 7}},
+	} {
+		for watching, want := range map[bool]fate{true: familiar, false: lost} {
+			start := []event{writes(1, 100, 500), func(v *View) { v.Lineage.Watch(watching) }}
+			v := viewAfter(append(append(start, c.events...), heeds(first, c.last))...)
+			if before, past := v.fateOfWrite(1, 1, 160), v.fateOfWrite(1, 1, 400); before != familiar || past != want {
+				t.Errorf("%s, watched %t: fate %d before the record, and %d past it", name, watching, before, past)
+			}
+		}
+	}
+}
+
+func heeds(notes ...origin.Note) event { return func(v *View) { v.Lineage.Heed(notes, 0) } }
+
+func (v *View) reportsWrite(booted origin.ServerTime, lsn wal.LSN) error {
+	if v.fateOfWrite(booted, 1, lsn) != lost {
+		return errors.New("the write is kept")
+	}
+	return nil
+}
+
+// The node runs throughout, and cannot reach the copy until that has crashed.
+func TestACopyThatPassesATokenOutOfReachAndCrashesIsReported(t *testing.T) {
+	v := viewAfter(writes(1, 100, 500), watches, writes(2, 1000, 1100),
+		heeds(origin.Note{Booted: 1, Began: 100}, origin.Note{Booted: 2, Began: 1000, Recovered: true}))
+	knownbug.Expect(t, "K4", v.reportsWrite(1, 400))
+}
+
+func TestARecordIsNoProofAfterWhatMayHaveBeenAResetOfTheLog(t *testing.T) {
+	const nextSegment = 16<<20 + 400
+	after := func(next origin.Note) *View {
+		return viewAfter(writes(1, 100, 500), watches, writes(2, next.Began, next.Began), heeds(origin.Note{Booted: 1, Began: 100, Reach: 480}, next))
+	}
+	if err := after(origin.Note{Booted: 2, Began: nextSegment, Interlude: 7}).reportsWrite(1, 401); err != nil {
+		t.Error(err)
+	}
+	if after(origin.Note{Booted: 2, Began: 1000, Interlude: 7}).reportsWrite(1, 401) == nil {
+		t.Error("a log that goes on in the same segment counts as reset")
+	}
+	t.Run("and a second crash", func(t *testing.T) {
+		knownbug.Expect(t, "H502", after(origin.Note{Booted: 2, Began: nextSegment, Recovered: true}).reportsWrite(1, 401))
+	})
+}
+
+func TestARecordHoldsThoughAnAbandonedRestorePassedIt(t *testing.T) {
+	v := viewAfter(writes(1, 100, 900), writes(2, 200, 1000), begins(forkAt(800, 1), protocol.Incarnation{Booted: 3}, 1100),
+		heeds(origin.Note{Booted: 1, Began: 100, Reach: 480}, origin.Note{Booted: 3, Began: 800, Recovered: true}))
+	if v.reportsWrite(1, 401) == nil {
+		t.Error("the write is lost")
+	}
+}
