@@ -41,7 +41,7 @@ These are for tokens with no record, and count the notes as evidence. Freshet sa
 
 | Evidence | Nothing is lost | A write is lost |
 | --- | --- | --- |
-| A token of U at 150. U has no note, and nobody remembers it. B began at 300. | U wrote nothing that a trigger saw, and restarted. | U wrote at 150. A copy from before U was restored, and restarted at 300. |
+| A token of U at 150. U has no note, and nobody remembers it, or saw its end. B began at 300. | U wrote nothing that a trigger saw, and restarted. | U wrote at 150. A copy from before U was restored, and restarted at 300. |
 | That token, but U has a note with no record past 100, B has recovered, and no node watched U end. | U wrote on to 300, and crashed. | A copy of U from 100 did. |
 | A feed showed a commit of A at 150, and A has no note. | It was a `COMMIT PREPARED`, which fires no trigger. | It was a plain write, and a copy from before A has taken its place. |
 | A replica loses its connection to A at 100, and within a second has 150 and no connection. A reader gets 150 in A's name. The notes have U from 100. | A ended at 100. U started, sent the rest and stopped, all between two probes. | The rest was A's last log. U is a copy from 100. |

@@ -40,8 +40,8 @@ type Run struct {
 	// Interlude is as in its own origin.Note, which followed that of the run that booted at InterludeAfter.
 	Interlude      origin.Recovery   `codec:"ignorable" json:",omitempty"`
 	InterludeAfter origin.ServerTime `codec:"ignorable" json:",omitempty"`
-	// Followed is how far a feed brought its log with no gap and no commit. Changed is where it was seen to have a commit to a cached table, or its note.
-	Followed, Changed wal.LSN `codec:"ignorable" json:",omitempty"`
+	// Changed is where it was seen to have a commit to a cached table, or its note.
+	Changed wal.LSN `codec:"ignorable" json:",omitempty"`
 	// Watched says that some node was in touch with the keepers from its last answer until the next run's first.
 	Watched bool `codec:"ignorable" json:",omitempty"`
 }
@@ -75,11 +75,11 @@ func (r *Run) Is(other *Run) bool { return r.Booted == other.Booted && r.History
 // Learn takes in another account of the same run, and reports whether that had news.
 func (r *Run) Learn(other *Run) bool {
 	wrote, kept, held, safe, twin := r.Wrote, r.Kept, r.Held, r.Safe, r.Twin
-	restored, further := r.Restored, other.Followed > r.Followed || other.Changed > r.Changed
+	restored, further := r.Restored, other.Changed > r.Changed
 	if other.Watched && !r.Watched {
 		r.Watched, further = true, true
 	}
-	r.Followed, r.Changed = max(r.Followed, other.Followed), max(r.Changed, other.Changed)
+	r.Changed = max(r.Changed, other.Changed)
 	r.Twin, r.Restored = max(twin, other.Twin), restored.Join(other.Restored)
 	if r.Recovery = cmp.Or(r.Recovery, other.Recovery); held < other.Held {
 		r.Recovery, r.NextXID = cmp.Or(other.Recovery, r.Recovery), other.NextXID

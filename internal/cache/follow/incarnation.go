@@ -60,7 +60,7 @@ func (s *Shard) adoptLog(now clock.Instant, report *protocol.Report) bool {
 	}
 	s.reportedAt = now
 	s.next.Lineage.Watch(max(before.Seen, s.next.BootedAt) >= s.backAt)
-	s.next.Lineage.Apply(s.next.Applied, s.lastCommit)
+	s.next.Lineage.Apply(s.lastCommit)
 	if theirs := &report.Incarnation; s.next.Applied <= before.Held || theirs.Booted == before.Booted && theirs.Seen > before.Seen {
 		s.followed = min(s.next.Applied, before.Held)
 	}

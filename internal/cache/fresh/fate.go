@@ -61,7 +61,7 @@ func (v *View) infer(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 	} else if r == nil {
 		return v.judgeStranger(part, arrived)
 	}
-	seam := g.seam(r, part.Exact)
+	seam := r.seam(part.Exact)
 	end := min(r.shared, seam.Replayed, r.suspected.Replayed)
 	switch {
 	case at.LSN < r.floor:

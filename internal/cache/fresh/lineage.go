@@ -55,8 +55,8 @@ type Progress struct {
 	Twin               wal.LSN
 	Idle               protocol.Idle
 	NextXID            origin.XID
-	// Followed and Changed are as in protocol.Run.
-	Followed, Changed wal.LSN
+	// Changed is as in protocol.Run.
+	Changed wal.LSN
 	// watching says that the node has heard its keepers ever since the run last answered.
 	watching bool
 	// recalled is Unquorate in the account that the node started with.
@@ -84,19 +84,15 @@ type run struct {
 
 // Advance notes news of the current run.
 func (g *Lineage) Advance(progress Progress) {
-	progress.Followed, progress.Changed = g.progress.Followed, g.progress.Changed
+	progress.Changed = g.progress.Changed
 	progress.recalled, progress.watching = g.progress.recalled, g.progress.watching
 	g.progress = progress
 }
 
-// Apply notes how far the feed has brought the current run's log, and its last commit.
-func (g *Lineage) Apply(applied wal.LSN, lastCommit origin.Landmark) {
-	p := &g.progress
+// Apply notes the feed's last commit.
+func (g *Lineage) Apply(lastCommit origin.Landmark) {
 	if lastCommit.Stamp != 0 {
-		p.Changed = max(p.Changed, lastCommit.Through)
-	}
-	if skipped := g.Resumed() < p.Followed && p.Followed < lastCommit.Through; !skipped {
-		p.Followed = max(p.Followed, applied)
+		g.progress.Changed = max(g.progress.Changed, lastCommit.Through)
 	}
 }
 
@@ -221,7 +217,7 @@ func (g *Lineage) edit() {
 	}
 	current := &g.runs[len(g.runs)-1]
 	current.Twin, current.NextXID = max(current.Twin, g.progress.Twin), g.progress.NextXID
-	current.Followed, current.Changed = max(current.Followed, g.progress.Followed), max(current.Changed, g.progress.Changed)
+	current.Changed = max(current.Changed, g.progress.Changed)
 	current.Watched = g.progress.watching
 	if g.progress.Idle.Through > current.Idle.Through {
 		current.Idle = g.progress.Idle
@@ -287,7 +283,7 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 		g.notes = nil
 	}
 	g.edit()
-	g.segmentBytes, g.progress.Followed, g.progress.Changed = next.Segment, 0, 0
+	g.segmentBytes, g.progress.Changed = next.Segment, 0
 	current := run{Run: protocol.Run{Booted: next.Booted, History: g.history, Start: next.Start(g.history), Wrote: whole, Kept: whole},
 		name: token.IncarnationOf(next.Booted), member: next.Member}
 	if old := g.replaced; old != nil && g.upgrades(old, next) {
@@ -301,7 +297,7 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 	g.runs = slices.DeleteFunc(g.runs, func(r run) bool {
 		if r.Is(&current.Run) {
 			current.Start, current.Twin, current.Restored, current.Recovery = current.Start.Min(r.Start), r.Twin, r.Restored, r.Recovery
-			current.Followed, current.Changed = r.Followed, r.Changed
+			current.Changed = r.Changed
 			current.Interlude, current.InterludeAfter = r.Interlude, r.InterludeAfter
 		}
 		return r.Is(&current.Run)
@@ -378,7 +374,7 @@ func (v *View) place(part *token.Part, at wal.Position) {
 	g := &v.Lineage
 	part.Position, part.Incarnation, part.Exact, part.Database = at, g.Current, false, 0
 	for i := len(g.runs) - 1; i >= 0; i-- {
-		if r := &g.runs[i]; r.History.Timeline == at.Timeline && r.History.System == v.History.System && at.LSN <= r.shared && r.floor != wal.Never && !g.seam(r, false).Min(r.suspected).Lacks(at.LSN) {
+		if r := &g.runs[i]; r.History.Timeline == at.Timeline && r.History.System == v.History.System && at.LSN <= r.shared && r.floor != wal.Never && !r.seam(false).Min(r.suspected).Lacks(at.LSN) {
 			part.Incarnation, part.Position.LSN = r.name, max(at.LSN, r.since, r.floor)
 			return
 		}

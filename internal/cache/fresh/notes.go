@@ -154,7 +154,7 @@ func (g *Lineage) measureNotes() {
 		switch n := g.noteOf(r.name); {
 		case r.History.System != g.history.System && !g.upgraded(r):
 		case n >= 0:
-			end = g.notedEnd(n)
+			end, r.Changed = g.notedEnd(n), max(r.Changed, r.Start.Replayed+1)
 		case r.Start.Replayed < max(g.notedFrom(), g.notes[0].GuardedFrom):
 			continue // It is older than they are, or needed none.
 		case r.HasWritten() || !r.seenToItsEnd(&g.runs[i+1]):
@@ -167,14 +167,11 @@ func (g *Lineage) measureNotes() {
 }
 
 // seam returns where the log ends that a writer's part of a run can stand for, or else a reader's. Keepers see to it that both lie in the run's own log.
-func (g *Lineage) seam(r *run, writer bool) wal.Seam {
+func (r *run) seam(writer bool) wal.Seam {
 	seam := r.Wrote
-	if r.unnoted != 0 {
-		noted := r.unnoted - 1
-		if !writer && !r.HasWritten() && g.noteOf(r.name) < 0 {
-			noted = max(noted, r.Followed) // So far the rows were those that the run began with.
-		}
-		seam.Replayed = min(seam.Replayed, noted)
+	// A run with no write has no note, and its readers saw the rows that it began with.
+	if idle := !writer && r.Watched && !r.HasWritten(); r.unnoted != 0 && !idle {
+		seam.Replayed = min(seam.Replayed, r.unnoted-1)
 	}
 	if !writer && seam.Replayed < seam.Resumed {
 		seam.Replayed++ // A replica's bound may lie in a record that a crash then tore.

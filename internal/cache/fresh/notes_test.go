@@ -45,7 +45,7 @@ func TestAReadInARunsNameIsKeptOnlyAsFarAsThatRunsLog(t *testing.T) {
 	history := wal.History{System: 1, Timeline: 1}
 	fateWith := func(notes ...origin.Note) fate {
 		v := viewAfter(begins(history, protocol.Incarnation{Booted: secondRun, Resumed: 100}, 150),
-			func(v *View) { v.Lineage.Apply(300, origin.Landmark{Through: 300, Stamp: 1}) },
+			func(v *View) { v.Lineage.Apply(origin.Landmark{Through: 300, Stamp: 1}) },
 			begins(history, protocol.Incarnation{Booted: thirdRun, Resumed: 5000}, 9000), noted(notes...), advances(Progress{Held: 9000, Seen: arrival}))
 		v.Horizon = arrival
 		got, _ := v.judge(&token.Part{Incarnation: token.IncarnationOf(secondRun), Position: wal.Position{Timeline: 1, LSN: 300}}, arrival)

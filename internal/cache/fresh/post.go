@@ -137,7 +137,7 @@ func (v *View) surviving(i int) board.Run {
 		return board.Run{Name: r.name, Timeline: r.History.Timeline, Since: wal.Never}
 	}
 	sure := r.suspected.Min(wal.SeamAt(min(end, r.shared)))
-	wrote, kept := sure.Min(g.seam(r, true)), sure.Min(g.seam(r, false))
+	wrote, kept := sure.Min(r.seam(true)), sure.Min(r.seam(false))
 	return board.Run{Name: r.name, Timeline: r.History.Timeline, Since: max(r.since, r.floor),
 		Wrote: min(wrote.Replayed, wrote.Resumed, g.recordedEnd(r.name)), Kept: min(kept.Replayed, kept.Resumed)}
 }

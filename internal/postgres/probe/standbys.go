@@ -22,7 +22,7 @@ const newcomerTime = time.Second
 const prepareStandbysSQL = `PREPARE freshet_senders AS SELECT ARRAY(SELECT pid FROM pg_stat_get_wal_senders());
 PREPARE freshet_standbys AS SELECT
   (WITH sender AS MATERIALIZED (
-    SELECT pid, lower(application_name) AS name, datid IS NOT NULL AS logical FROM pg_stat_get_wal_senders() JOIN pg_stat_get_activity(NULL) USING (pid)
+    SELECT pid, lower(application_name COLLATE "C") AS name, datid IS NOT NULL AS logical FROM pg_stat_get_wal_senders() JOIN pg_stat_get_activity(NULL) USING (pid)
     WHERE NOT starts_with(application_name, 'freshet:'))
   SELECT coalesce(json_agg(json_build_object('PID', pid, 'Name', name, 'Logical', logical, 'Flushed', coalesce(confirmed_flush_lsn, restart_lsn, '0/0') - '0/0',
     'Backup', name IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal', 'barman_streaming_backup')

@@ -2,7 +2,7 @@
 -- stream is one, unless its name says otherwise. The list is as old as the transaction's view of the statistics.
 CREATE OR REPLACE FUNCTION freshet.standbys() RETURNS TABLE (name text, flushed pg_lsn, hidden boolean)
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-  SELECT lower(r.application_name), flush_lsn, r.state IS NULL
+  SELECT lower(r.application_name COLLATE "C"), flush_lsn, r.state IS NULL
   FROM pg_catalog.pg_stat_replication r JOIN pg_catalog.pg_stat_activity a USING (pid)
   WHERE a.datid IS NULL AND (replay_lsn IS NOT NULL OR r.state IS NULL AND NOT starts_with(r.application_name, 'freshet:')
     AND r.application_name NOT IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal', 'barman_streaming_backup'))
@@ -22,7 +22,7 @@ BEGIN
     CASE WHEN (setup->'patroni')::boolean THEN slots ELSE 'NULL' END,
     greatest((setup->'replicas')::integer, (SELECT count(*) FROM freshet.standbys())));
   EXECUTE format('CREATE OR REPLACE FUNCTION freshet.members() RETURNS text[] LANGUAGE sql RETURN %L::text[]',
-    ARRAY(SELECT lower(jsonb_array_elements_text(setup->'members'))));
+    ARRAY(SELECT lower(jsonb_array_elements_text(setup->'members') COLLATE "C")));
 END
 $$;
 
@@ -39,7 +39,7 @@ $$;
 -- How many standbys a commit waits for: "ANY 2 (a, b, c)" is two, and a plain list one. The commonest lists are spared the regular expression.
 CREATE OR REPLACE FUNCTION freshet.awaited() RETURNS integer LANGUAGE sql STABLE
   RETURN coalesce(CASE WHEN current_setting('synchronous_standby_names') ^@ ANY ('{"ANY 1 (", "FIRST 1 ("}') THEN 1 END,
-    substring(lower(current_setting('synchronous_standby_names')) FROM '^\s*(?:any|first)?\s*([0-9]+)\s*[(]')::integer,
+    substring(lower(current_setting('synchronous_standby_names') COLLATE "C") FROM '^\s*(?:any|first)?\s*([0-9]+)\s*[(]')::integer,
     (current_setting('synchronous_standby_names') <> '')::integer);
 
 -- Whether the shard is declared with acks: quorum, and its settings bear that out, as the nodes check them.
@@ -47,7 +47,7 @@ CREATE OR REPLACE FUNCTION freshet.has_quorum() RETURNS boolean LANGUAGE sql STA
   RETURN (SELECT quorum FROM freshet.shard) AND freshet.awaited() > 0
     AND (SELECT reset_val IN ('on', 'remote_apply') FROM pg_settings WHERE name = 'synchronous_commit')
     AND freshet.members() @> ARRAY(SELECT coalesce(replace(name[1], '""', '"'), name[2]) FROM regexp_matches(
-      regexp_replace(lower(current_setting('synchronous_standby_names')), '^\s*(?:any|first)?\s*[0-9]+\s*[(]', ''),
+      regexp_replace(lower(current_setting('synchronous_standby_names') COLLATE "C"), '^\s*(?:any|first)?\s*[0-9]+\s*[(]', ''),
       '"((?:[^"]|"")*)"|([^\s,()"]+)', 'g') AS name);
 
 -- Whether this session has found that commits wait for its synchronous_standby_names. The setting does not show that:
@@ -143,7 +143,7 @@ $$;
 
 -- The replicas that may be promoted, if the session names them. The shard does not know who is marked out.
 CREATE OR REPLACE FUNCTION freshet.in_service() RETURNS text[] LANGUAGE sql STABLE
-  RETURN ARRAY(SELECT DISTINCT lower(btrim(name))
+  RETURN ARRAY(SELECT DISTINCT lower(btrim(name) COLLATE "C")
     FROM string_to_table(current_setting('freshet.in_service', true), ',') name WHERE btrim(name) <> '');
 
 DROP SEQUENCE IF EXISTS freshet.flusher CASCADE;

@@ -119,7 +119,7 @@ func (p Place) looksDiscarded() bool {
 	case !p.Writer && p.Shard.OfBriefSuccessor(p.Run, p.Position.LSN):
 		return true
 	case !noted:
-		return p.Forgotten || p.Shard.CommittedInherited(p.Run)
+		return p.Forgotten || !p.Writer && !p.Watched || p.Shard.CommittedInherited(p.Run)
 	}
 	return !p.Watched && end != wal.Never && !p.Shard.HasRecordPast(p.Run, p.Position.LSN)
 }
