@@ -57,7 +57,7 @@ func (h past) holdsOnlyADump() bool {
 }
 
 // contents tells one restored dump from the next.
-func (h past) contents() uint32 {
+func (h past) contents() origin.Contents {
 	if len(h.Notes) == 0 {
 		return 0
 	}

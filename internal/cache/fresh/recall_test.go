@@ -47,7 +47,8 @@ func TestANodeThatStartsJudgesByTheAccount(t *testing.T) {
 		"after a failover":                   {oldBadge, forkAt(700), protocol.Incarnation{Booted: thirdRun, Resumed: 700}, lost, familiar},
 		"after an upgrade":                   {oldBadge, upgraded, protocol.Incarnation{Booted: thirdRun, Resumed: 64 << 20}, lost, foreign},
 		"after a restore to before a set-up": {newBadge, original, protocol.Incarnation{Booted: thirdRun, Resumed: 150}, lost, lost},
-		"of another store that was running":  {newBadge, original, protocol.Incarnation{Booted: firstRun + 1, Resumed: 150}, alien, alien},
+		"by a clock that is behind":          {newBadge, original, protocol.Incarnation{Booted: firstRun + 1, Resumed: 150}, lost, lost},
+		"in a new database of the same run":  {newBadge, upgraded, protocol.Incarnation{Booted: secondRun, Resumed: 200, Held: 900}, lost, lost},
 	} {
 		v := starting(recorded(), c.badge, c.history, c.current)
 		if got := fateOf(v, firstRun, 400); got != doubtful {

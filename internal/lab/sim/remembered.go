@@ -22,7 +22,9 @@ func (w *World) remembered(part *token.Part) (known, watched bool) {
 			return token.IncarnationOf(r.Booted) == part.Incarnation && r.History.Timeline == part.Position.Timeline
 		})
 		if i >= 0 {
-			unwatched := func(r protocol.Run) bool { return (r.Is(&account.Runs[i]) || r.Start.Replayed < end) && (!r.Watched || r.Booted == account.Booted) }
+			unwatched := func(r protocol.Run) bool {
+				return (r.Is(&account.Runs[i]) || r.Start.Replayed < end) && (!r.Watched || r.Booted == account.Booted)
+			}
 			known, watched = true, watched || !w.lostANode || !slices.ContainsFunc(account.Runs[i:], unwatched)
 		}
 	}
