@@ -30,7 +30,8 @@ BEGIN
   SELECT bucket INTO moved FROM freshet.ownership WHERE bucket = ANY (written) AND get_bit(freshet.open_buckets(), bucket) = 0;
   IF FOUND AND NOT freshet.dormant() THEN
     RAISE 'this shard takes no write to % in bucket %, which it has closed or released for a move', TG_RELID::regclass, moved
-      USING ERRCODE = 'FR003', HINT = format('Retry on the bucket''s owner. If the table''s rows no longer belong to buckets, drop its trigger %I.', TG_NAME);
+      USING ERRCODE = 'FR003', HINT = format('Retry on the bucket''s owner. If the table''s rows no longer belong to buckets, drop its trigger %I. '
+        'To restore a dump from before the move, run it again with PGOPTIONS=''-c freshet.mover=on'', and then delete the moved rows.', TG_NAME);
   END IF;
   RETURN NULL;
 END

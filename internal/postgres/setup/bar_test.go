@@ -1,6 +1,7 @@
 package setup_test
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 
@@ -130,4 +131,19 @@ func TestNoChangeOfTheFileAfterAReleaseLetsAWrongCopyPass(t *testing.T) {
 	pgtest.Exec(t, to, setup.SQL(whole, 1, pgshard.TierRole))
 	pgtest.Exec(t, to, asMover+"INSERT INTO fares VALUES (0)")
 	expect(t, to, take, "3")
+}
+
+func TestADumpFromBeforeAMoveIsRestoredAsItsRefusalSays(t *testing.T) {
+	t.Parallel()
+	m := startWithSchema(t, specOf(2), tripsSQL+"; INSERT INTO trips VALUES (0), (2)")
+	script := dump(t, m, "--clean", "--table=trips")
+	release(t, m, "{0}")
+	psql := installation(t).Command("psql", "-Xq", m.DSN)
+	psql.Stdin = bytes.NewReader(script)
+	if output, _ := psql.CombinedOutput(); !bytes.Contains(output, []byte("-c freshet.mover=on")) {
+		t.Errorf("the restore names no remedy: %s", output)
+	}
+	restore(t, m, append([]byte("SET freshet.mover = on;"), script...))
+	pgtest.Exec(t, m, asMover+"DELETE FROM trips WHERE NOT freshet.owns_row('trips', id); CALL freshet.confine()")
+	expect(t, m, isConfined+", (SELECT array_agg(id) FROM trips)", "(t,{2})")
 }
