@@ -27,11 +27,22 @@ const (
 )
 
 // piles is the process's, since a page's requests may pass several middlewares.
-var piles = pileSet{byBrowser: map[[sha256.Size]byte]*pile{}}
+var piles = pileSet{byBrowser: map[pileName]*pile{}, visits: map[string]map[*visit]bool{}}
 
 type pileSet struct {
 	mu        sync.Mutex
-	byBrowser map[[sha256.Size]byte]*pile
+	byBrowser map[pileName]*pile
+	visits    map[string]map[*visit]bool
+}
+
+type pileName [sha256.Size]byte
+
+// visit is a request that has no response yet.
+type visit struct {
+	browser string
+	sure    bool
+	// holds are the piles that began meanwhile. The request lacks their cookies, so they must last until its response.
+	holds []pileName
 }
 
 // pile is what this process has lately sent one browser, and has not had back. Each new cookie
@@ -41,6 +52,8 @@ type pile struct {
 	last *batch
 	// apart is what is left of apartBytes.
 	apart int
+	// holders, which the set's lock guards, counts the visits that hold it, and pileLife.
+	holders int
 }
 
 // batch is the cookie of some responses that leave together.
@@ -71,23 +84,58 @@ func isNewName(name string) bool {
 	return time.Since(time.Unix(given, 0)).Abs() <= pileLife
 }
 
-func (ps *pileSet) of(browser string, sure bool) *pile {
-	key := sha256.Sum256([]byte(browser))
+func (ps *pileSet) begin(r *http.Request) *visit {
+	v := new(visit)
+	v.browser, v.sure = browserOf(r)
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if ps.visits[v.browser] == nil {
+		ps.visits[v.browser] = map[*visit]bool{}
+	}
+	ps.visits[v.browser][v] = true
+	return v
+}
+
+// end may be called twice.
+func (ps *pileSet) end(v *visit) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if delete(ps.visits[v.browser], v); len(ps.visits[v.browser]) == 0 {
+		delete(ps.visits, v.browser)
+	}
+	for _, name := range v.holds {
+		ps.release(name)
+	}
+	v.holds = nil
+}
+
+func (ps *pileSet) release(name pileName) {
+	p := ps.byBrowser[name]
+	if p.holders--; p.holders == 0 {
+		delete(ps.byBrowser, name)
+	}
+}
+
+func (ps *pileSet) of(v *visit, reports string) *pile {
+	key := pileName(sha256.Sum256([]byte(v.browser + reports)))
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if p := ps.byBrowser[key]; p != nil {
 		return p
 	}
 	p := &pile{last: new(batch)}
-	if !sure {
+	if !v.sure {
 		p.apart = apartBytes
 	}
 	if len(ps.byBrowser) < maxPiles {
-		ps.byBrowser[key] = p
+		ps.byBrowser[key], p.holders = p, 1+len(ps.visits[v.browser])
+		for open := range ps.visits[v.browser] {
+			open.holds = append(open.holds, key)
+		}
 		time.AfterFunc(pileLife, func() {
 			ps.mu.Lock()
 			defer ps.mu.Unlock()
-			delete(ps.byBrowser, key)
+			ps.release(key)
 		})
 	}
 	return p

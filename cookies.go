@@ -30,8 +30,10 @@ const (
 	// maxOutdated is how many positions that the session has done with may stay beside others.
 	maxOutdated = 56
 	maxPassed   = 8
-	// maxPlainBytes is the longest value that is never packed. Programs from before package rollout had positions cannot unpack.
-	maxPlainBytes = 2 << 10
+	// A value is packed if it has over maxPlainBytes, or the whole token twice that. Def741c cannot unpack, so short ones stay plain.
+	maxPlainBytes = 1 << 10
+	// maxCookies is more than a browser keeps, and bounds the work of unpacking.
+	maxCookies = 400
 )
 
 // CookieMiddleware is Middleware for browsers: it also keeps the session in cookies, so pages need
@@ -44,10 +46,12 @@ func (c *Client) CookieMiddleware(next http.Handler) http.Handler { return c.mid
 // takeCookies adds a request's cookies to the session, and returns their values by name.
 func (s *Session) takeCookies(r *http.Request) map[string]string {
 	values := map[string]string{}
-	for _, cookie := range r.Cookies() {
+	for i, cookie := range r.Cookies() {
 		if strings.HasPrefix(cookie.Name, cookiePrefix) {
 			// A malformed token covers no write, and its cookie goes with the others.
-			values[cookie.Name] = token.Unpack(cookie.Value)
+			if values[cookie.Name] = cookie.Value; i < maxCookies {
+				values[cookie.Name] = token.Unpack(cookie.Value, maxCookieBytes)
+			}
 			_ = s.Add(values[cookie.Name])
 		}
 	}
@@ -104,12 +108,11 @@ func (w *tokenWriter) replaceCookies(text string) {
 	}
 	var next batch
 	if unsaved := except(positions, carried); len(unsaved) > 0 {
-		browser, sure := browserOf(w.request)
 		if len(w.request.CookiesNamed(browserCookie)) == 0 {
 			w.setCookie(browserCookie, newBrowserName(), cookieLife)
 		}
 		// A pile from before a loss was reported could bring that back.
-		next = piles.of(browser+strings.Join(reports, ","), sure).add(strings.Join(unsaved, ","), w.cookies)
+		next = piles.of(w.visit, strings.Join(reports, ",")).add(strings.Join(unsaved, ","), w.cookies)
 	}
 	cookies := (&batch{text: strings.Join(moved, ",")}).cookies()
 	maps.Copy(cookies, next.cookies())
@@ -189,7 +192,7 @@ func spare(cookies map[string]string, positions []string) (unsaved []string) {
 func (w *tokenWriter) setCookie(name, value string, life time.Duration) {
 	cookie := w.newCookie(name)
 	cookie.Value, cookie.MaxAge, cookie.HttpOnly = value, int(life.Seconds()), true
-	if cookie.SameSite = cmp.Or(cookie.SameSite, http.SameSiteLaxMode); len(value) > maxPlainBytes {
+	if cookie.SameSite = cmp.Or(cookie.SameSite, http.SameSiteLaxMode); len(value) > maxPlainBytes || len(w.session.Token()) > 2*maxPlainBytes {
 		cookie.Value = token.Pack(value)
 	}
 	http.SetCookie(w, cookie)

@@ -80,7 +80,7 @@ func (b *browser) receive(response *httptest.ResponseRecorder) {
 func (b *browser) token() (joined string) {
 	for _, cookie := range b.Cookies(b.request().URL) {
 		if strings.HasPrefix(cookie.Name, "freshet-") {
-			joined = token.Merge(joined, token.Unpack(cookie.Value))
+			joined = token.Merge(joined, token.Unpack(cookie.Value, token.MaxBytes))
 		}
 	}
 	return joined

@@ -74,7 +74,8 @@ func (c *Client) middleware(next http.Handler, setsCookies bool) http.Handler {
 		}
 		stamped := &tokenWriter{ResponseWriter: w, request: r, session: session, replaces: received, setsCookies: setsCookies}
 		if setsCookies {
-			stamped.cookies = session.takeCookies(r)
+			stamped.cookies, stamped.visit = session.takeCookies(r), piles.begin(r)
+			defer piles.end(stamped.visit)
 		}
 		// The caller may have joined the report of a loss with a response that still had the lost part.
 		session.tokens().Return(token.Sent{}, "")
@@ -174,6 +175,7 @@ type tokenWriter struct {
 	received carried
 	// cookies are those that the request had.
 	cookies              map[string]string
+	visit                *visit
 	setsCookies, stamped bool
 }
 
@@ -196,6 +198,7 @@ func (w *tokenWriter) stamp() {
 	}
 	if w.setsCookies {
 		w.replaceCookies(text)
+		piles.end(w.visit)
 		if _, asked := w.request.Header[TokenHeader]; !asked && keepsCookies(w.request) && len(text) > maxRepeatedBytes {
 			header.Del(TokenHeader)
 			header.Del(replacesHeader)

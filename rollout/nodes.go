@@ -63,11 +63,16 @@ func (n *nodes) ask(ctx context.Context, needed bool, question func(context.Cont
 
 // probe reads strictly with just some parts, and returns the next token's. Unlike the session's own read, it does not put that ahead of the replicas.
 func (r *Rollout) probe(ctx context.Context, key string, parts []token.Part) ([]token.Part, error) {
+	_, kept, err := r.probeRow(ctx, key, parts)
+	return kept, err
+}
+
+func (r *Rollout) probeRow(ctx context.Context, key string, parts []token.Part) (freshet.Row, []token.Part, error) {
 	probe, err := r.client.ResumeSession(string(token.Append(nil, parts)))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	_, err = probe.GetStrict(ctx, key)
+	row, err := probe.GetStrict(ctx, key)
 	kept, _ := token.Parse(nil, []byte(probe.Token())) // A session's own token is well formed.
-	return kept, err
+	return row, kept, err
 }

@@ -131,7 +131,7 @@ func (p *primary) secure(ctx context.Context, now time.Time) error {
 		_, err = p.securing.since(ctx, now)
 	}
 	if err != nil && !p.noQuorum.Load() {
-		return fmt.Errorf("rollout: sessions stay on the query until the quorum of shard %d holds what a replica may have shown them: %w", p.shard, err)
+		return fmt.Errorf("wait for the quorum of shard %d to hold what a query may have shown: %w", p.shard, err)
 	}
 	return nil
 }

@@ -141,6 +141,10 @@ func (r read[Answer]) serveFromQuery(ctx context.Context, s *session, parts []to
 
 // checkedQuery gives the query's outcome, and counts that, unless what the session wrote or saw may have been lost.
 func (r read[Answer]) checkedQuery(ctx context.Context, s *session, ahead bool, nodes *settling, count *atomic.Uint64) (answer Answer, err error) {
+	s.isAnswer = func(row freshet.Row) bool {
+		cached, failure := fieldsOf(r.decode(row, nil))
+		return failure == nil && cached.Whole() && compare.Equal(compare.FieldsOf(answer), cached)
+	}
 	doubt := s.witnessed(ctx, r.key, func(strayReplicas bool) error {
 		answer, err = r.queryFor(ctx, s, ahead || strayReplicas)
 		return err

@@ -26,6 +26,8 @@ type session struct {
 	unsecured bool
 	// onReplica says that one has given the answer.
 	onReplica bool
+	// isAnswer reports whether a row is what the query gave.
+	isAnswer func(freshet.Row) bool
 	// Once a query's answer stands, the token loses dropped and gains witnesses.
 	dropped, witnesses []token.Part
 }

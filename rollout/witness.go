@@ -14,7 +14,10 @@ import (
 // A query gives no position, yet its session must hear if a failover discards what it showed. So the primary of the key's shard is then
 // asked how far its log has got, and the token keeps that as a witness: see token.Part.Queried. A witness sends no read to another server.
 
-var errNoOwner = errors.New("of the primaries that answer, none or several have this key")
+var (
+	errNoOwner  = errors.New("of the primaries that answer, none or several have this key")
+	errOtherRow = errors.New("the nodes have another answer than the query")
+)
 
 // witnessed runs a query for a session, and tells it whether the replicas may have rows that the primary has lost.
 // It fails if one of some parts may be lost, or what an earlier query showed, or if nothing can say what this one showed.
@@ -27,6 +30,7 @@ func (s *session) witnessed(ctx context.Context, key string, query func(strayRep
 	if err := query(before.mayTrailReplicas(s.share.lag)); err != nil {
 		return err
 	}
+	answered := time.Now()
 	parts, _ := token.Parse(nil, []byte(s.held.Text)) // A session's own token is well formed.
 	if !cached {
 		return s.judgeUnplaced(ctx, key, parts)
@@ -43,6 +47,12 @@ func (s *session) witnessed(ctx context.Context, key string, query func(strayRep
 	if err := s.judge(ctx, key, parts, present); err != nil {
 		return err
 	}
+	// Nodes report no loss at a quorum's failover, which can discard a commit whose wait was cancelled.
+	securing, cancel := context.WithTimeout(ctx, spare(ctx, bound))
+	defer cancel()
+	if err := p.secure(securing, answered); err != nil {
+		return s.witnessByNodes(ctx, key, parts, err)
+	}
 	crowded := len(parts) > manyParts
 	s.drop(slices.DeleteFunc(parts, func(part token.Part) bool {
 		replaced := part.Shard == present.routes.shard && !present.disowns(part)
@@ -54,9 +64,12 @@ func (s *session) witnessed(ctx context.Context, key string, query func(strayRep
 	return nil
 }
 
-// witnessByNodes stands in for a primary that is not heard. A strict read's position covers all that was acknowledged before it.
+// witnessByNodes stands in for a primary or a quorum that is not heard. A strict read that gives the query's answer has a position for it.
 func (s *session) witnessByNodes(ctx context.Context, key string, parts []token.Part, unheard error) error {
-	kept, err := s.probe(ctx, key, parts)
+	row, kept, err := s.probeRow(ctx, key, parts)
+	if err == nil && !s.isAnswer(row) {
+		err = errOtherRow
+	}
 	switch {
 	case errors.Is(err, freshet.ErrWriteLost):
 		return s.report(err, parts, kept)

@@ -1,46 +1,37 @@
 package token
 
 import (
-	"encoding/binary"
-	"fmt"
+	"bytes"
+	"compress/flate"
+	"io"
 	"strings"
 )
 
-// packedPrefix starts the short spelling of a queried part, which only cookies have. It is the four fields as bytes.
-const packedPrefix = "q"
+// packedPrefix starts a compressed token, which only cookies have.
+const packedPrefix = "z"
 
-// Pack nearly halves the length of a keyless token's queried parts. The result is no token until Unpack has had it.
+// Pack about halves the length of a long token. The result is no token until Unpack has had it.
 func Pack(text string) string {
-	parts, _ := Parse(nil, []byte(text)) // A session's own token is well formed.
-	spelled := make([]string, len(parts))
-	for i, part := range parts {
-		if spelled[i] = string(part.appendTo(nil)); !part.Queried() || len(part.Key) > 0 {
-			continue
-		}
-		epoch, log := part.fields()
-		fields, _ := binary.Append(nil, binary.BigEndian, packed{uint16(part.Shard), epoch, uint32(log), part.lsnField()}) // Its size is fixed.
-		spelled[i] = packedPrefix + keyEncoding.EncodeToString(fields)
+	var compressed bytes.Buffer
+	w, _ := flate.NewWriter(&compressed, flate.BestCompression) // Neither this level nor a buffer can fail.
+	_, _ = io.WriteString(w, text)
+	_ = w.Close()
+	if packed := packedPrefix + keyEncoding.EncodeToString(compressed.Bytes()); len(packed) < len(text) {
+		return packed
 	}
-	return strings.Join(spelled, ",")
+	return text
 }
 
-type packed struct {
-	Shard uint16
-	Epoch uint64
-	Log   uint32
-	LSN   uint64
-}
-
-// Unpack undoes Pack, and leaves all else as it is.
-func Unpack(text string) string {
-	spelled := strings.Split(text, ",")
-	for i, part := range spelled {
-		var p packed
-		encoded, isPacked := strings.CutPrefix(part, packedPrefix)
-		if fields, err := keyEncoding.DecodeString(encoded); isPacked && err == nil && len(fields) == binary.Size(p) {
-			_, _ = binary.Decode(fields, binary.BigEndian, &p)
-			spelled[i] = fmt.Sprintf("%s%d.%d.%d.%x", prefix, p.Shard, p.Epoch, p.Log, p.LSN)
-		}
+// Unpack undoes Pack for a token of up to so many bytes, and leaves all else as it is.
+func Unpack(text string, limit int) string {
+	encoded, packed := strings.CutPrefix(text, packedPrefix)
+	compressed, err := keyEncoding.DecodeString(encoded)
+	if !packed || err != nil {
+		return text
 	}
-	return strings.Join(spelled, ",")
+	plain, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(compressed)), int64(limit)+1))
+	if err != nil || len(plain) > limit {
+		return text
+	}
+	return string(plain)
 }
