@@ -10,10 +10,10 @@ One request's response had 4,242 bytes of headers, of 4,096 allowed.
 [The position of a query](query-only-loss.md) takes 56 bytes for each shard, and the notes have cookies too.
 
 ## Fix
-In a cookie of over 2 KB, a query's position is spelled as bytes, in 32 characters with its comma. Other positions and shorter cookies stay as def741c reads them.
+Long cookies are [compressed](N506.md). A first fix spelled only queries' positions as bytes, which did nothing for writes and reads.
 
 ## Cost
-A process of def741c drops such a cookie, with any write's position in it.
+As for N506.
 
 ## Test
 `TestTheTokenOfQueriesOf64ShardsPassesAProxy`.
