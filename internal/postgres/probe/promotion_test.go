@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -64,5 +65,17 @@ func TestOnlyATransactionThatWasPreparedBeforeThePromotionIsInherited(t *testing
 	pgtest.Exec(t, m, "COMMIT PREPARED 'old'")
 	if p.take(none); p.take(none).Promotion.Inherits {
 		t.Error("the new transaction is inherited")
+	}
+}
+
+func TestAPromotionThatLiesAheadOfTheClockHasNoDate(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Async: true})
+	m := shard.Members[1]
+	shardtest.Must(t, shard.Promote(t.Context(), m))
+	history := pgtest.Value[string](t, m, "SELECT current_setting('data_directory') || '/pg_wal/00000002.history'")
+	shardtest.Must(t, os.Chtimes(history, time.Time{}, time.Now().Add(time.Hour)))
+	if !open(t, shard, m).take(none).Promotion.Vague {
+		t.Error("it passes for new")
 	}
 }

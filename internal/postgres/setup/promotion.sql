@@ -17,9 +17,16 @@ END
 $$;
 
 -- Whether that time is the promotion's own, given where the timeline began. The WAL writer's is only if the server's last recovery ended there.
+-- A date in the future shows that the clock has been set back, by any amount.
 CREATE OR REPLACE FUNCTION freshet.dates_promotion(fork pg_lsn) RETURNS boolean
-LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-  SELECT freshet.check_caller('dates_promotion');
-  SELECT has_function_privilege('pg_stat_file(text, boolean)', 'EXECUTE')
-    OR pg_has_role('pg_read_all_stats', 'USAGE') AND (pg_last_wal_replay_lsn() <= fork) IS TRUE
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM freshet.check_caller('dates_promotion');
+  IF has_function_privilege('pg_stat_file(text, boolean)', 'EXECUTE') THEN
+    RETURN ((pg_stat_file(format('pg_wal/%s.history', upper(lpad(to_hex(freshet.wal_timeline()), 8, '0'))), true)).modification
+      > clock_timestamp() + interval '1 s') IS NOT TRUE;
+  END IF;
+  RETURN pg_has_role('pg_read_all_stats', 'USAGE') AND (pg_last_wal_replay_lsn() <= fork) IS TRUE
+    AND NOT EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE backend_type = 'walwriter' AND backend_start > clock_timestamp());
+END
 $$;
