@@ -11,6 +11,7 @@ The replicas hold part of a record that they cannot replay, so the position of e
 
 ## Fix
 Since 8e69c2d a scout shows that no commit lies in that part. **Open** where `pg_hba.conf` allows no scout: SQL cannot show a role without that right what the part holds.
+The refusal used to say that the stream was behind. It now names the cause, and the restart or promotion that ends it.
 
 ## Test
 `TestReadsGoOnWhenThePrimaryDiesInsideARecord`. `TestReadsGoOnWithoutScoutsWhenThePrimaryDiesInsideARecord` is expected to fail.

@@ -20,10 +20,13 @@ To release all fills at once was rejected: it would serve a commit whose wait wa
 Without scouts, reads are refused. The primary's stream could name the keys, but a new one cannot start while a commit waits, and the one keeper of a lone node has the replica's.
 To take what the primary shows for all that is acknowledged is not enough either: the replica may have shown a session a commit that still waits.
 
-With scouts and no waiting commit, a pair's misses were refused for about the first 10 s. That is not traced. It is as long as a keeper keeps a new stream that it cannot validate.
+A pair's misses were also refused for the first 10 s, with scouts and no waiting commit. `ShownOfKey` gave up when the primary was known to show all that the scout had read, which is the best case. That is fixed.
+We first blamed a new stream that could not be validated, and a fix for that changed nothing.
+
+The refusal said "the stream is behind" or "no member is safe to stream from". It now names the cause and both remedies: `TestARefusalSaysThatNoReplicaReceivesTheLog`.
 
 ## Cost
 Such a row's token names log that only the primary has. Under `acks: primary`, a failover that discards that log gives the reader `LOST`.
 
 ## Test
-`TestMissesGoOnWhileTheOnlySynchronousReplicaIsDown` and, in the simulator, `TestMissesGoOnWhileNoReplicaReceivesTheLog` failed before. `TestWithoutScoutsReadsGoOnWhileTheOnlySynchronousReplicaIsDown` and `TestMissesGoOnAtOnceWhenTheOnlyReplicaIsLostWithNoCommitWaiting` are expected to fail.
+`TestMissesGoOnWhileTheOnlySynchronousReplicaIsDown` and, in the simulator, `TestMissesGoOnWhileNoReplicaReceivesTheLog` failed before, as did `TestMissesGoOnAtOnceWhenTheOnlyReplicaIsLostWithNoCommitWaiting`. `TestWithoutScoutsReadsGoOnWhileTheOnlySynchronousReplicaIsDown` is expected to fail.

@@ -45,9 +45,7 @@ func TestMissesGoOnAtOnceWhenTheOnlyReplicaIsLostWithNoCommitWaiting(t *testing.
 	s.exec("BEGIN; UPDATE trips SET rev = 1 WHERE id = 3; ROLLBACK")
 	s.exec("SELECT pg_sleep(3)") // The proofs from before the loss must have run out.
 	c.follows("trips:1", tripRow(1, 0))
-	broken := c.firstRefusal("trips:2", tripRow(2, 0))
-	c.follows("trips:2", tripRow(2, 0))
-	knownbug.Expect(t, "P203", knownbug.ByChance(broken))
+	check(t, c.firstRefusal("trips:2", tripRow(2, 0)))
 }
 
 func TestAReaderOfAnUntouchedRowLosesNothingWithLogThatNoReplicaHad(t *testing.T) {
@@ -71,4 +69,13 @@ func TestAReaderOfAnUntouchedRowLosesNothingWithLogThatNoReplicaHad(t *testing.T
 	c.follows("trips:3", tripRow(3, 0))
 	eventually(t, read)
 	check(t, lost)
+}
+
+func TestARefusalSaysThatNoReplicaReceivesTheLog(t *testing.T) {
+	t.Parallel()
+	c := loseOnlyReplica(t, 1, pgtest.Options{Replicas: 1, NoScouts: true})
+	s := c.shards[0]
+	c.withholds("trips:2", "repair a replica, or empty synchronous_standby_names")
+	s.set(s.Primary(), "synchronous_standby_names", "")
+	c.follows("trips:2", tripRow(2, 0))
 }

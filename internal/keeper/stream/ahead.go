@@ -35,8 +35,7 @@ func (rd *Reader) furthestAhead(now clock.Instant) int {
 		return -1
 	}
 	if primary := rd.ledger.Leadership.Primary(); primary >= 0 && rd.prober.Answering(now, primary) {
-		unreceived := newest.Sub(rd.ledger.Within(rd.ledger.Continuity.Received()).At) > scoutLag
-		if (unreceived || rd.lateAlone()) && rd.speaksForScout(primary) && rd.continuesStream(primary) {
+		if (rd.unreceived() || rd.lateAlone()) && rd.speaksForScout(primary) && rd.continuesStream(primary) {
 			return primary
 		}
 		return -1
@@ -48,6 +47,11 @@ func (rd *Reader) furthestAhead(now clock.Instant) int {
 		}
 	}
 	return ahead
+}
+
+// unreceived reports whether proofs have for a while named log that no replica has.
+func (rd *Reader) unreceived() bool {
+	return rd.ledger.Newest().At.Sub(rd.ledger.Within(rd.ledger.Continuity.Received()).At) > scoutLag
 }
 
 // lateAlone reports whether decoding is late on a shard that has no replica for a scout to read.

@@ -11,6 +11,12 @@ import (
 func (rd *Reader) Problem(now clock.Instant) string {
 	const starting = "the stream is starting; an open write transaction delays that"
 	switch {
+	case rd.awaitsReceiver(now):
+		return "no replica receives the synchronous primary's WAL, so only the keys that a scout finds unchanged are served; " +
+			"repair a replica, or empty synchronous_standby_names"
+	case rd.stream.state == open && rd.torn(now, rd.ledger.Member(rd.stream.member)):
+		return "the primary is silent, and a replica has WAL that it has not replayed, perhaps only part of a record; " +
+			"start the primary, or promote a replica"
 	case rd.stream.state == open:
 		return "the stream is behind"
 	case rd.stream.state == opening && rd.prober.OldestWriter().XID != 0 && now.Sub(max(rd.stream.since, rd.prober.OldestWriter().Since)) > prober.LongWriter:
@@ -24,4 +30,9 @@ func (rd *Reader) Problem(now clock.Instant) string {
 		return starting
 	}
 	return "no stream: no member is safe to stream from"
+}
+
+func (rd *Reader) awaitsReceiver(now clock.Instant) bool {
+	return rd.prober.PrimaryAnswers(now) && len(rd.ledger.Member(rd.ledger.Leadership.Primary()).SyncStandbys) > 0 &&
+		rd.unreceived() && !rd.prober.AnyReplica(now, rd.prober.ReplicaReceives)
 }

@@ -151,10 +151,7 @@ func (rd *Reader) stepScout(now clock.Instant) {
 	late := usable && !source.Primary && rd.log.Ready() && rd.proven.At != 0 &&
 		rd.ledger.Within(source.Replayed).At.Sub(rd.proven.At) > scoutLag &&
 		(rd.subscribers.Following() || rd.stream.partner.Primary || s.state != closed && !rd.PartnerWell(now))
-	primary := rd.ledger.Leadership.Primary()
-	torn := usable && !source.Primary && source.Held > source.Replayed &&
-		rd.ledger.Newest().At.Sub(rd.ledger.Within(source.Replayed).At) > scoutLag && (primary < 0 || !rd.prober.Answering(now, primary))
-	needed := late || torn || usable && gap.From != 0
+	needed := late || usable && (rd.torn(now, source) || gap.From != 0)
 	if needed {
 		s.neededAt = now
 	}
@@ -190,6 +187,12 @@ func (rd *Reader) stepScout(now clock.Instant) {
 	if s.state == open && s.forGap {
 		rd.splice(now)
 	}
+}
+
+// torn reports whether proofs wait for log that a replica holds and may never replay, now that its primary is silent.
+func (rd *Reader) torn(now clock.Instant, m *proof.Member) bool {
+	stuck := !m.Primary && m.Held > m.Replayed && rd.ledger.Newest().At.Sub(rd.ledger.Within(m.Replayed).At) > scoutLag
+	return stuck && !rd.prober.PrimaryAnswers(now)
 }
 
 // scoutingSample returns the last sample of the stream's source, if it speaks for a scout there. The

@@ -31,11 +31,14 @@ func (rd *Reader) ShownOfKey(member int, key string, shown wal.LSN) (wal.LSN, pr
 	if s.ahead == nil || !rd.ledger.Leadership.IsPrimary(s.ahead.member) || !rd.speaksForScout(member) {
 		return 0, proof.Proof{}
 	}
+	through := s.log.Checked
+	if through <= shown {
+		return 0, proof.Proof{}
+	}
 	if m.Primary && m.Started == rd.showing.run {
 		shown = max(shown, rd.showing.through)
 	}
-	through := s.log.Checked
-	if through <= shown || !rd.UnchangedSince(shown, key, through) {
+	if !rd.UnchangedSince(shown, key, through) {
 		return 0, proof.Proof{}
 	}
 	return through, proof.Proof{At: rd.ScoutHorizon(through), Through: through}
