@@ -7,6 +7,7 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // Explanation says what a read without a token would do. Its JSON is part of the HTTP interface.
@@ -73,6 +74,8 @@ func (c *Cache) Explain(now clock.Instant, key string) Explanation {
 		x.Reason = answer.Reason
 	case l.AwaitsDefinition(v.Shard, []byte(key)):
 		x.Reason = redefined
+	case v.Disputed.Has(key):
+		x.Reason = protocol.DisputedProblem
 	case v.Bypass || l.Bypasses([]byte(key)):
 		x.Reason = "bypass is on, so every read goes to the origin"
 	case !v.Tracks([]byte(key), &meta):

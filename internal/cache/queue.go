@@ -151,6 +151,10 @@ func (s *waiting) rejects(w *waiter, key string, bucket keyspace.Bucket) bool {
 		w.refuse(read.ShardProblem, fmt.Sprintf("shard %d disagrees with another about the table's primary key or routing", s.id))
 		return true
 	}
+	if s.feed.View().Disputed.Has(key) {
+		w.refuse(read.ShardProblem, fmt.Sprintf("shard %d: %s", s.id, protocol.DisputedProblem))
+		return true
+	}
 	if w.Mode == Bounded {
 		return false
 	}

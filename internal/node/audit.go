@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -19,6 +20,7 @@ const auditTimeout, auditPause = time.Second, 10 * time.Second
 // audit is one prober's scout.Audit of a run of its member.
 type audit struct {
 	scout.Audit
+	fork    wal.LSN
 	run     origin.ServerTime
 	retryAt clock.Instant
 }
@@ -26,6 +28,9 @@ type audit struct {
 // annotate says in a sample whether its member has written since the shard's history left it.
 func (a *audit) annotate(r *runner, task *reactor.Task, member int, sample *origin.Sample, shards wal.History) {
 	sample.UnwrittenSince = a.unwrittenSince(r, task, member, sample, shards)
+	if sample.UnwrittenSince != 0 {
+		sample.Dispute = a.Dispute
+	}
 	sample.Written = a.retryAt == clock.Never && a.run == sample.Started
 }
 
@@ -33,8 +38,11 @@ func (a *audit) unwrittenSince(r *runner, task *reactor.Task, member int, sample
 	if !sample.Primary || !shards.Descends(sample.History) || !sample.CanAcknowledge() {
 		return 0
 	}
-	if fork := shards.Shared(sample.History); fork != a.Fork || sample.Started != a.run {
-		*a = audit{Audit: scout.Audit{Fork: fork}, run: sample.Started}
+	target := r.target(member)
+	if fork := shards.Shared(sample.History); fork != a.fork || sample.Started != a.run {
+		// Under a quorum, a write that the new primary lacks shows the declaration to be false.
+		namesKeys := target.Spec.Shards[target.Shard].Acks != config.AcksQuorum
+		*a = audit{Audit: scout.Audit{Fork: fork, NamesKeys: namesKeys}, fork: fork, run: sample.Started}
 	}
 	if clock.Now() < a.retryAt {
 		return 0
@@ -42,7 +50,6 @@ func (a *audit) unwrittenSince(r *runner, task *reactor.Task, member int, sample
 	task.Leave()
 	ctx, cancel := context.WithTimeout(r.ctx, auditTimeout)
 	defer cancel()
-	target := r.target(member)
 	target.Probed = postgres.IdentityOf(*sample)
 	spare := target.SpareSender()
 	err := spare.Acquire(ctx, 1)

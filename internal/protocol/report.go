@@ -65,6 +65,8 @@ type ProofState struct {
 	Certain wal.LSN
 	// Unshown is the first position of which the primary may not show a commit yet. Keepers of protocol 3 leave it zero.
 	Unshown wal.LSN
+	// A node of def741c discards a report that has Disputed, and so refuses the whole shard.
+	Disputed Disputed
 }
 
 // FactsState is what the keeper knows of the shard's tables and buckets.

@@ -1,4 +1,4 @@
-# woken-primary: A woken primary's earlier writes stop its shard (open)
+# woken-primary: A woken primary's earlier writes stop its shard
 
 ## Found by
 `freshet bench tramline-zone.yaml --zones 3 --nodes 6 --apps 6 --shards 3 --async`, three alternating runs of each commit on an idle machine of 32 cores. No run had a violation, and every run failed a limit.
@@ -20,5 +20,19 @@ A deposed primary with any write past the fork counts as a second primary. [Its 
 - 88a684a excused every commit from before the server's first answer. That [let strict reads go stale](silent-writer.md), and was undone.
 - Excusing only commits from before the promotion was weighed, and not built. Only the server's wall clock dates them, and a machine that wakes has just that clock stepped forward. A new write could then pass for an old one.
 
+- Excusing transactions that were open at the freeze was weighed too. Their commits are acknowledged writes, so their keys would be stale.
+
+## Fix
+No write is excused. The first audit of a deposed primary names the keys of its writes past the fork, as a scout would. Only those keys are refused, since the new primary has every acknowledged write of any other.
+The keys go with every report, and keepers and nodes keep each for 2 s more, which is as long as a proof lasts. A node of def741c discards such a report, and refuses the shard as before.
+
+The whole shard is still refused after any later write, DDL, or over 256 keys, under `acks: quorum`, for any but the last primary, and without scouts.
+The first version also spared a quorum's old primary, which failed `TestWritesThatADeposedPrimaryAcknowledgedAreALoss`. The next asked for a silence before the audit, and missed short freezes.
+
+## Cost
+While any key is refused, the shard's hits take the slower path, and local readers ask their node. That was not measured. The first audit reads its log twice.
+An operator who goes back to the old primary with no command is now stopped by its first write after a keeper's audit, and no longer by one before it. Until then the other keys have the new primary's rows, as they always had beside an old primary with no write.
+
 ## Test
-`TestAWokenPrimaryThatWroteOnlyBeforeItsFailoverStopsNoRead` is expected to fail.
+`TestAWokenPrimaryStopsOnlyTheKeysOfItsEarlierWrites` was expected to fail. `TestAFirstAuditNamesEveryWrittenKeyOrFails` has the limits.
+The simulator now models audits, and has `TestAWokenPrimaryStopsTheKeyOfItsLostWriteAndNoOther`.

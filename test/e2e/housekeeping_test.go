@@ -58,7 +58,7 @@ func TestADeposedPrimaryStopsReadsByAWriteAndNotByItsHousekeeping(t *testing.T) 
 	})
 }
 
-func TestAWokenPrimaryThatWroteOnlyBeforeItsFailoverStopsNoRead(t *testing.T) {
+func TestAWokenPrimaryStopsOnlyTheKeysOfItsEarlierWrites(t *testing.T) {
 	t.Parallel()
 	c := prepare(t, async)
 	s := c.sealed(async.nodes)
@@ -75,7 +75,13 @@ func TestAWokenPrimaryThatWroteOnlyBeforeItsFailoverStopsNoRead(t *testing.T) {
 
 	old.Resume()
 	c.awaitProbed(old)
-	knownbug.Expect(t, "woken-primary", knownbug.ByChance(c.firstRefusal("trips:1", tripRow(1, 1))))
+	c.withholds("trips:2", "a write to this key")
+	check(t, c.firstRefusal("trips:1", tripRow(1, 1)))
+	c.reads(c.client.GetStrict, "trips:3", tripRow(3, 0))
+	c.withholds("trips:2", "a write to this key")
+
+	pgtest.Exec(t, old, "UPDATE trips SET rev = 2 WHERE id = 2")
+	c.withholds("trips:1", "second primary")
 }
 
 // firstRefusal makes strict reads for as long as the bound, and returns nil if all are answered.

@@ -63,6 +63,7 @@ type Keepers struct {
 	// soleGuard, if set, gets every want: see chooseGuards.
 	soleGuard *Link
 	withheld  []withholding
+	disputes  protocol.Disputes
 }
 
 // NewKeepers returns keepers that feed a shard, once they are configured. They may be ticked before that.

@@ -12,6 +12,10 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 		ks.flowedAt = now
 	}
 	k.pulse.measure(now, report.Polled)
+	if ks.disputes.Note(now, report.Disputed) {
+		ks.shard.next.Disputed = ks.disputes.Keys
+		ks.shard.publish()
+	}
 	ks.noteLapse(now, k, report)
 	*k = Link{
 		ID: k.ID, Heard: k.Heard, follow: k.follow, pulse: k.pulse, told: k.told, stream: k.stream, scoutAskedAt: k.scoutAskedAt,

@@ -166,6 +166,9 @@ func (l *Layout) Satisfy(v *View, e *Evidence, r *Read, pass *Pass) bool {
 	if r.Arrived >= pass.FreshUntil && !flaw.On(flaw.Horizon) || l.Withholds(v) || l.AwaitsDefinition(v.Shard, r.Key) {
 		return false
 	}
+	if len(v.Disputed) > 0 && v.Disputed.Has(string(r.Key)) {
+		return false
+	}
 	if (v.Bypass || l.Bypasses(r.Key)) && !e.readFor(r) {
 		return false
 	}

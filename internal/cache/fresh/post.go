@@ -103,7 +103,7 @@ func (v *View) post(record *board.Record, old *View) {
 		runs = append(runs, v.surviving(i))
 	}
 	record.Set(&board.State{
-		Usual:   allWeighed && !v.Bypass,
+		Usual:   allWeighed && !v.Bypass && len(v.Disputed) == 0,
 		Applied: v.Applied, Settled: v.Settled, Horizon: v.Horizon, Usable: v.Usable(),
 		Cutoff: v.cutoffPastFilters(), Ceilings: v.Ceilings, History: v.History,
 		NewRunAt: v.NewRunAt, FactsAt: v.FactsAt, ByPrimary: v.ByPrimary, Badge: v.Badge, Confirmed: v.confirmedAt(),

@@ -56,6 +56,7 @@ type View struct {
 	// change before it shows it. So a position may have been reached under the catalog before.
 	ByPrimary bool
 	Bypass    bool
+	Disputed  protocol.Disputed
 	Scouted   Scouted `json:"-"`
 }
 

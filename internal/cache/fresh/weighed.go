@@ -18,7 +18,7 @@ type weighing struct{ posted, needless string }
 // comes with it. So no shard is usual until the field is listed here, and every read goes the long way.
 var weighed = map[reflect.Type]weighing{
 	reflect.TypeFor[View](): {
-		"Shard Badge History Lineage NewRunAt FactsAt Cutoff Tables Ceilings Filters Applied Horizon Settled Solo ByPrimary Bypass",
+		"Shard Badge History Lineage NewRunAt FactsAt Cutoff Tables Ceilings Filters Applied Horizon Settled Solo ByPrimary Bypass Disputed",
 		"Birthplace Booted BootedAt LapsedAt Catalog Certain Quorum Scouted"},
 	reflect.TypeFor[Layout](): {
 		"Slots Shards Facts Routes references contacts seizures BypassTables confinement definitions",

@@ -30,7 +30,10 @@ func (f *Feed) logIdentity(n *Node) protocol.LogIdentity {
 
 func (f *Feed) proofState(n *Node) protocol.ProofState {
 	n.unanimous = f.ledger.Unanimous()
-	return protocol.ProofState{Unanimous: n.arrivals.before(n.unanimous), Durable: f.ledger.Durability.Durable(), Certain: f.stream.CertainRecords(), Unshown: f.stream.Unshown()}
+	return protocol.ProofState{
+		Unanimous: n.arrivals.before(n.unanimous), Durable: f.ledger.Durability.Durable(), Certain: f.stream.CertainRecords(), Unshown: f.stream.Unshown(),
+		Disputed: f.ledger.Disputed(),
+	}
 }
 
 // factsState attaches the facts if the node has another version.

@@ -387,6 +387,9 @@ func (gd *Guard) publish(now clock.Instant, g *grant) {
 }
 
 func (gd *Guard) sendResult(n *feed.Node, g *grant) {
+	if gd.ledger.Disputed().Has(g.lease.Key) {
+		return // The report that says so may not have reached the node.
+	}
 	result := g.terms.Result(g.lease, g.fill, n.ClockBy(g.ownHorizonAt))
 	result.Published, result.LastCommit, result.Certain = g.filledAt, g.lastCommit, g.certain
 	result.Entry.Since = g.since

@@ -104,6 +104,8 @@ func (pr *Prober) MemberProblem(now clock.Instant, member int) string {
 		return fmt.Sprintf("it is on timeline %d, and no member is seen to be the primary of the newest; run freshet doctor", pr.ledger.Member(member).History.Timeline)
 	case pr.ledger.Rival(member):
 		return pr.ledger.Leadership.RivalProblem(member)
+	case pr.ledger.Disputes(member):
+		return proof.DisputeProblem
 	case pr.ledger.Member(member).Primary && pr.ledger.Member(member).History.Equal(pr.ledger.Leadership.History()) && !pr.ledger.Leadership.OnHistory(member):
 		return "another member has been announced as the primary, and has not answered since; if that one is lost, run freshet promoted for this one"
 	case pr.ledger.Continuity.Astray(member):

@@ -5,6 +5,7 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // Ledger takes one shard's answers, passes each to its layers, and keeps the proofs that they allow.
@@ -18,6 +19,7 @@ type Ledger struct {
 	hadQuorum bool
 	proofs    proofs
 	problem   string
+	disputes  protocol.Disputes
 	// partnerReaches is the primary that the other keeper hears, if a node has just said so.
 	partnerReaches string
 }

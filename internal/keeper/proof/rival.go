@@ -60,7 +60,7 @@ func (l *Ledger) Rival(i int) bool {
 	//
 	//  1. A freezes. B is promoted and named.
 	//  2. A wakes, and the operator goes back to it. It acknowledges a write before it answers the keeper.
-	return m.committed > l.Leadership.history.Shared(m.History) && (m.commitsApart || m.CanAcknowledge())
+	return m.committed > l.Leadership.history.Shared(m.History) && (m.commitsApart || m.CanAcknowledge()) || l.missesKeys(i)
 }
 
 // acknowledgesUnseen reports whether a primary needs no member in service for a commit. Such a one would show it by its history.

@@ -12,6 +12,7 @@ import (
 )
 
 func (l *Ledger) prove() {
+	l.noteDisputes()
 	var proof Proof
 	// A mark does not move the writes that the member shared with just one other. So the rest may do with fewer
 	// witnesses only after a primary has given a proof with all of them, and they have caught up with it.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/keeper"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
@@ -39,6 +40,7 @@ type runner struct {
 	stopped   bool
 	timerAt   clock.Instant
 	probers   []*prober
+	audits    [config.MaxMembers]pgmodel.Audit
 	stream    *connection
 	scout     keeper.ScoutID // zero if there is none
 	// heard has when each server last answered the keeper.
@@ -124,6 +126,9 @@ func (r *runner) Probe(member int, question origin.Question) {
 	p.asked = w.Now()
 	r.resend(member, p, func() {
 		m.Probe(&p.session, question, func(sample origin.Sample, err error) {
+			if !w.setup.NoScouts {
+				r.audits[member].Annotate(m, &sample, question.History)
+			}
 			w.carry(r.node, m, func() {
 				r.handle(func(now clock.Instant) {
 					if r.probers[member] == p {

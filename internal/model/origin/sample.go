@@ -67,8 +67,10 @@ type Sample struct {
 	Commits CommitDefault
 	// Snapshot is what a primary showed. It is unset on a replica.
 	Snapshot Snapshot
-	// UnwrittenSince, unless it is zero, is a position past which a primary's log has no commit of a write, as far as Held.
+	// UnwrittenSince, unless it is zero, is a position past which a primary's log has no commit of a write, as far as Held,
+	// but for those of Dispute. That is immutable, or nil.
 	UnwrittenSince wal.LSN
+	Dispute        *Dispute
 	// Written says that the log has been read for that, and has one.
 	Written bool
 	// NoDDL says that the probe looked, and no transaction was altering a cached table once Held had been read.

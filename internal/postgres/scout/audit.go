@@ -24,6 +24,11 @@ var statisticsOIDs = []uint32{2619, 2840, 3429, 3430}
 // end a transaction as a write does, so no snapshot can show that.
 type Audit struct {
 	Fork wal.LSN
+	// NamesKeys holds only for the first reading. If that finds writes, Dispute has their keys.
+	NamesKeys bool
+	Dispute   *origin.Dispute
+	// written says that the commit of another write has been read.
+	written bool
 	// The log has been read through one position, and the next record begins at another.
 	through, next wal.LSN
 	// All records of the transactions from firstWhole on have been read. It is zero until the log has told.
@@ -34,26 +39,40 @@ type Audit struct {
 	statistics []storage
 }
 
-// Extend returns nil if no write's commit lies between the fork and the end of the log that a sample shows.
+// Extend returns nil if no write's commit lies between the fork and the end of the log that a sample shows, but for those of Dispute.
 func (a *Audit) Extend(ctx context.Context, target postgres.Target, sample *origin.Sample) (err error) {
+	// A log that ends earlier is a twin's, or has been restored, and shares nothing that it gains.
+	a.Fork = min(a.Fork, sample.Held)
 	switch {
 	case sample.Held <= max(a.Fork, a.through):
 	case a.next != 0:
 		err = a.read(ctx, target, sample, newLogReader(a.next, sample.Segment))
 	default:
-		a.statistics, err = describeStatistics(ctx, target)
-		err = cmp.Or(err, errBeganEarlier)
-		for from := fileBefore(a.Fork, sample.Segment); errors.Is(err, errBeganEarlier) && from+farLog >= a.Fork; from = fileBefore(from, sample.Segment) {
-			log := newLogReader(from, sample.Segment)
-			log.seeking, a.firstWhole, a.writers = true, 0, map[origin.XID]bool{}
-			err = a.read(ctx, target, sample, log)
-		}
+		err = a.begin(ctx, target, sample)
+	}
+	if a.written {
+		err = ErrWritten
 	}
 	if err != nil {
 		*a = Audit{Fork: a.Fork}
 		return fmt.Errorf("audit of %s: %w", target, cmp.Or(context.Cause(ctx), err))
 	}
+	a.NamesKeys = false
 	return nil
+}
+
+func (a *Audit) begin(ctx context.Context, target postgres.Target, sample *origin.Sample) (err error) {
+	a.statistics, err = describeStatistics(ctx, target)
+	err = cmp.Or(err, errBeganEarlier)
+	for from := fileBefore(a.Fork, sample.Segment); errors.Is(err, errBeganEarlier) && from+farLog >= a.Fork; from = fileBefore(from, sample.Segment) {
+		log := newLogReader(from, sample.Segment)
+		log.seeking, a.firstWhole, a.writers = true, 0, map[origin.XID]bool{}
+		if err = a.read(ctx, target, sample, log); err == nil && a.written && a.NamesKeys {
+			a.Dispute, err = a.nameKeys(ctx, target, sample, from)
+			a.written = err != nil
+		}
+	}
+	return err
 }
 
 func describeStatistics(ctx context.Context, target postgres.Target) ([]storage, error) {
@@ -95,12 +114,11 @@ func (a *Audit) note(r record) error {
 
 func (a *Audit) end(r record, p payload, counts bool) error {
 	xids, _, err := r.ended(p.main, nil)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case counts && slices.ContainsFunc(xids, func(xid origin.XID) bool { return a.writers[xid] }):
-		return ErrWritten
-	case counts && (a.firstWhole == 0 || xids[len(xids)-1].Before(a.firstWhole)):
+	}
+	a.written = a.written || counts && slices.ContainsFunc(xids, func(xid origin.XID) bool { return a.writers[xid] })
+	if counts && (a.firstWhole == 0 || xids[len(xids)-1].Before(a.firstWhole)) {
 		return errBeganEarlier
 	}
 	for _, xid := range xids {
