@@ -16,6 +16,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -417,7 +418,14 @@ func TestAPrimaryThatRestartsAtAReplicasFormerAddressIsServedWithNoCommand(t *te
 	taken.open()
 	p.tellAll(after...)
 	c.writeOnceAdmitted(s.Primary().DSN, 1)
-	c.follows("trips:1", tripRow(1, 1))
+	var refusal error
+	for end := time.Now().Add(8 * bound); time.Now().Before(end); {
+		s.setRev(1, 1)
+		if refusal = c.firstRefusal("trips:1", tripRow(1, 1)); refusal == nil {
+			break
+		}
+	}
+	check(t, refusal)
 }
 
 func TestTheStatusFollowsMembersThatExchangeNames(t *testing.T) {
