@@ -80,3 +80,7 @@ We expected a few large costs, and there are none. A seed has about 21,000 event
 | That, with profile-guided optimization | 2.9, 3.3, 2.4 |
 
 All gave the same counts, down to the number of events. The first gain is within the noise, and is kept for the keepers' sake. The second showed none.
+
+## A stale read that was the model's
+
+Seed 20002735 of the promotions with look-ups, at fd37a949, gave a row from before a waiting commit. That commit had transaction id 0, which a probe takes for no writer. PostgreSQL skips that id, and the model now does too.

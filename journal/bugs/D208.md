@@ -49,5 +49,5 @@ Two differences stay. A run that wrote no cached row has no note, so its readers
 
 The cost: a replica that the primary does not show by name, as in a cascade, has its commits wait for a probe of the primary. Beside a keeper of def741c, a read just after a restart can still get a needless `LOST`.
 
-The judge's `cannotBeShown` is gone. What it allows now is in the manual, [each with its two histories](../lost-limits.md#the-alarms-that-the-judge-allows).
+The judge's `cannotBeShown` is gone. What it allows now is the open [U302](U302.md), [each with its two histories](../lost-limits.md#the-alarms-that-the-judge-allows).
 `TestReplicasBringNoLogOfARestartThatNoKeeperHasSeen` fails without either of the first two steps.

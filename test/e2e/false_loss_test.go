@@ -171,3 +171,18 @@ func TestARestartThatNoNodeSawLosesNothingForATokenWithNoRecord(t *testing.T) {
 		knownbug.Expect(t, "U302", err)
 	})
 }
+
+func TestACrashThatNoNodeWatchedLosesNothingForAReader(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, solo)
+	reader, primary := c.readersToken("trips:1", 1, 1), c.shards[0].Primary()
+	c.killNodes()
+	primary.Kill()
+	check(t, primary.Start(t.Context()))
+	c.launch()
+	_, err := c.answer(c.resume(reader).Get, "trips:1")
+	if !errors.Is(err, freshet.ErrWriteLost) {
+		check(t, err)
+	}
+	knownbug.Expect(t, "U302", err)
+}

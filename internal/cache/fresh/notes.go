@@ -155,7 +155,7 @@ func (g *Lineage) measureNotes() {
 		case r.History.System != g.history.System && !g.upgraded(r):
 		case n >= 0:
 			end, r.Changed = g.notedEnd(n), max(r.Changed, r.Start.Replayed+1)
-		case r.Start.Replayed < max(g.notedFrom(), g.notes[0].GuardedFrom):
+		case r.Start.Replayed < max(g.notedFrom(), g.notes[0].GuardedFrom) && !g.mayHaveLostToTwin(r):
 			continue // It is older than they are, or needed none.
 		case r.HasWritten() || !r.seenToItsEnd(&g.runs[i+1]):
 			end = r.Start.Replayed
@@ -182,11 +182,9 @@ func (r *run) seam(writer bool) wal.Seam {
 // noteBytes is less log than a note, a write and a shutdown take.
 const noteBytes = 512
 
-// seenToItsEnd reports whether the next run left this one no room for a write that nodes did not see. Any two logs can end with a segment.
+// seenToItsEnd reports whether a restart left this run no room for a write that nodes did not see.
+// Any two logs can end with a segment, and a deposed primary can write on.
 func (r *run) seenToItsEnd(next *run) bool {
-	if next.History.Descends(r.History) {
-		return r.History.Shared(next.History) <= r.Held+noteBytes
-	}
 	at := next.Start.Replayed
-	return !next.Start.Lacks(r.Held) && at <= r.Held+noteBytes && at%wal.SmallestSegment > noteBytes
+	return next.History.Equal(r.History) && !next.Start.Lacks(r.Held) && at <= r.Held+noteBytes && at%wal.SmallestSegment > noteBytes
 }

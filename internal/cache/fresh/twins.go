@@ -1,6 +1,10 @@
 package fresh
 
-import "github.com/freshet/freshet/internal/model/wal"
+import (
+	"slices"
+
+	"github.com/freshet/freshet/internal/model/wal"
+)
 
 // Twins are two servers that were promoted at one position. They have the same history, and different logs:
 //
@@ -39,4 +43,12 @@ func (g *Lineage) twinBranch(next *run) wal.Seam {
 		}
 	}
 	return whole
+}
+
+// mayHaveLostToTwin reports whether the history may have left a run's timeline by another's log. The order in which nodes heard of the two does not tell.
+func (g *Lineage) mayHaveLostToTwin(r *run) bool {
+	fork := r.History.Began()
+	return fork != 0 && r.Start.Replayed == fork && slices.ContainsFunc(g.runs, func(twin run) bool {
+		return twin.Booted != r.Booted && twin.History.Equal(r.History) && twin.Start.Replayed == fork && r.shared <= twin.Held+g.switchBytes()
+	})
 }

@@ -72,3 +72,14 @@ func TestATwinThatIsPromotedAgainMayHaveTheOthersLog(t *testing.T) {
 		t.Errorf("its write has fate %d", got)
 	}
 }
+
+func TestAFailoverFromATimelineWithTwinsKeepsNoWriteThatLacksANote(t *testing.T) {
+	left := begins(wal.History{System: 1, Timeline: 3, Forks: []wal.Position{{Timeline: 1, LSN: 500}, {Timeline: 2, LSN: 1000}}}, protocol.Incarnation{Booted: 4}, 1100)
+	unguarded := heeds(origin.Note{Booted: 1, GuardedFrom: wal.Never}, origin.Note{Booted: 4, Began: 1000, GuardedFrom: wal.Never})
+	if got := viewAfter(promotedOnB, left, hears(startsOn("a", 500), left), unguarded).fateOfWrite(3, 2, 704); got != lost {
+		t.Errorf("with no interlock, a write of the twin that was heard of last has fate %d", got)
+	}
+	if got := viewAfter(promotedOnB, watches, left, noted(origin.Note{Booted: 1})).fateOfWrite(2, 2, 904); got != lost {
+		t.Errorf("a write of a twin that was last seen near the fork has fate %d", got)
+	}
+}

@@ -22,8 +22,10 @@ func (c *Continuity) Accounts(i int, receiver origin.PID) bool {
 
 func (c *Continuity) learnOwned() {
 	c.owned = max(c.owned, c.incarnation.Held)
+	// A replica whose connection has ended has that one's last log, unless it may have had a new one as another did.
+	reconnected := c.count(func(i int) bool { return c.Verified(i) && c.Adrift(i) }) > 0
 	for i := range c.members {
-		if c.Verified(i) && c.members[i].supply.direct && !c.Adrift(i) {
+		if m := &c.members[i]; c.Verified(i) && m.supply.direct && !c.Adrift(i) && (m.Receiver != 0 || !reconnected) {
 			c.owned = max(c.owned, c.holds(i))
 		}
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 )
 
@@ -16,4 +17,19 @@ func TestReplicasBringNoLogOfARestartThatNoKeeperHasSeen(t *testing.T) {
 		w.stampede(shard, 200*ms)
 		w.pass(5 * second)
 	}}, 40)
+}
+
+// Elsewhere the judge allows these alarms, so that they hide no other failure.
+func TestRestartsGiveNoAlarmEvenToTokensWithNoRecord(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "U302", knownbug.ByChance(brokenBy(t, Scenario{"runs last only moments", writing(pgmodel.Async), func(w *World) {
+		_, primary, _, _ := w.firstShard()
+		w.checker.NoNeedlessAlarms = true
+		w.cutFromMembers(w.nodes, []*pgmodel.Member{primary}, second)
+		for range 10 {
+			w.crashMember(primary, 40*ms)
+			w.pass(50 * ms)
+		}
+		w.pass(5 * second)
+	}}, falseLoss)))
 }

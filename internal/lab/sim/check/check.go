@@ -52,6 +52,8 @@ type Checker struct {
 	Violation *Violation
 	// NodesForget says that nodes may start after a restore. They may shed a part before they hear of it.
 	NodesForget bool
+	// NoNeedlessAlarms ends the allowance for histories that look like a loss.
+	NoNeedlessAlarms bool
 	// ExcuseTwins says that writers' tokens name no run, as past timeline 99,999. One is then the same on the primary and on its twin.
 	ExcuseTwins bool
 

@@ -129,7 +129,7 @@ func (c *Checker) mayBeReported(p Place) bool {
 	if p.Recorded {
 		return !p.Shard.Remembers(p.Run, p.Position.LSN-1)
 	}
-	return p.Shard.MayHaveLost(p.Position) || p.looksDiscarded()
+	return p.Shard.MayHaveLost(p.Position) || !c.NoNeedlessAlarms && p.looksDiscarded()
 }
 
 // Lost judges the answer that the store has lost one of some places that the session held. The session

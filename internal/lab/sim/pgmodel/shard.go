@@ -152,7 +152,7 @@ func newShard(store *Store, number keyspace.Shard, kind Kind) *Shard {
 		after:   contents{catalog: store.newCatalog(origin.TableVersion{Shape: 1}), ownership: &origin.Ownership{Shard: number, Epoch: 1}},
 	}
 	first.after.interlock = interlock{seal: store.newSeal(), admitted: 1}
-	first.nextXID = first.XID + 1
+	first.nextXID = xidAfter(first.XID)
 	for i := range 3 {
 		m := s.newMember(fmt.Sprintf("s%dm%d", number, i), []*Record{first})
 		s.Members = append(s.Members, m)

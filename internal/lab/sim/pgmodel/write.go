@@ -49,7 +49,7 @@ func (m *Member) insert(r *Record) {
 	}
 	m.shard.diverged = m.shard.diverged || r.Lost && !m.beside
 	// With few sizes, the two sides of a fork often end records at the very same LSN.
-	r.End, r.nextXID = last.End+minRecordBytes*wal.LSN(1+m.loop.IntN(2)), last.nextXID+1
+	r.End, r.nextXID = last.End+minRecordBytes*wal.LSN(1+m.loop.IntN(2)), xidAfter(last.nextXID)
 	if r.kind == runningXacts {
 		r.nextXID = last.nextXID
 	} else if r.ends == nil {
@@ -75,6 +75,9 @@ func (m *Member) insert(r *Record) {
 	m.log, m.partial = append(m.log, r), 0
 	m.shown = len(m.log)
 }
+
+// xidAfter skips the three ids that PostgreSQL never gives out.
+func xidAfter(xid origin.XID) origin.XID { return max(xid+1, 3) }
 
 func (m *Member) writable() bool { return m.primary && m.active() }
 
