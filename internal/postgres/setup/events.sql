@@ -118,6 +118,9 @@ BEGIN
   IF TG_TAG IN ('ALTER TABLE', 'DROP TRIGGER') OR EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE schema_name = 'freshet') THEN
     RETURN;
   END IF;
+  -- pg_restore --clean --table does not attach the partition again.
+  PERFORM freshet.note_restore() WHERE freshet.runs_a_dump() AND EXISTS (
+    SELECT FROM pg_event_trigger_dropped_objects() WHERE object_type = 'publication relation' AND address_args = '{freshet_partitions}');
   cached := freshet.cached_relations();
   changed := ARRAY(SELECT DISTINCT root FROM pg_locks, coalesce(pg_partition_root(relation)::oid, relation) root
     WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock') AND root = ANY (cached));

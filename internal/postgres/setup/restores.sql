@@ -18,13 +18,16 @@ BEGIN
 END
 $$;
 
+-- Whether the session has the settings with which every dump begins.
+CREATE OR REPLACE FUNCTION freshet.runs_a_dump() RETURNS boolean LANGUAGE sql STABLE
+  RETURN (current_setting('check_function_bodies'), current_setting('row_security')) = ('off', 'off');
+
 -- Looks at a command that has changed some cached tables. A migration fills a table before it gives that the cached name,
 -- or sets the old one aside in the same transaction. A restore makes it under that name.
 CREATE OR REPLACE FUNCTION freshet.follow_restore(tag text, changed oid[]) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF current_query() LIKE '% ATTACH PARTITION %'
-      AND (current_setting('check_function_bodies'), current_setting('row_security')) = ('off', 'off') THEN -- as every dump sets them
+  IF tag = 'CREATE TRIGGER' AND freshet.runs_a_dump() THEN
     PERFORM freshet.note_restore();
   ELSIF tag ^@ 'ALTER' THEN
     PERFORM set_config('freshet.set_aside', 'on', true) FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
