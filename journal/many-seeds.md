@@ -84,3 +84,4 @@ All gave the same counts, down to the number of events. The first gain is within
 ## A stale read that was the model's
 
 Seed 20002735 of the promotions with look-ups, at fd37a949, gave a row from before a waiting commit. That commit had transaction id 0, which a probe takes for no writer. PostgreSQL skips that id, and the model now does too.
+It also recorded a token after a promoted copy had gone on from that commit, so the record was missing from a log that had it (20004258, 20004867).

@@ -40,7 +40,7 @@ type Run struct {
 	// Interlude is as in its own origin.Note, which followed that of the run that booted at InterludeAfter.
 	Interlude      origin.Recovery   `codec:"ignorable" json:",omitempty"`
 	InterludeAfter origin.ServerTime `codec:"ignorable" json:",omitempty"`
-	// Changed is where it was seen to have a commit to a cached table, or its note.
+	// Changed is the first position by which it was seen to have a commit to a cached table, or its note, or zero.
 	Changed wal.LSN `codec:"ignorable" json:",omitempty"`
 	// Watched says that some node was in touch with the keepers from its last answer until the next run's first.
 	Watched bool `codec:"ignorable" json:",omitempty"`
@@ -69,17 +69,24 @@ type Idle struct {
 // HasWritten reports whether a commit of the run itself has been seen.
 func (r *Run) HasWritten() bool { return r.Changed > r.Start.Replayed }
 
+// NoteChange takes a position by which some run had written, and reports whether that is news of this one.
+func (r *Run) NoteChange(by wal.LSN) (news bool) {
+	if news = by > r.Start.Replayed && (!r.HasWritten() || by < r.Changed); news {
+		r.Changed = by
+	}
+	return news
+}
+
 // Is reports whether two accounts are of the same run.
 func (r *Run) Is(other *Run) bool { return r.Booted == other.Booted && r.History.Equal(other.History) }
 
 // Learn takes in another account of the same run, and reports whether that had news.
 func (r *Run) Learn(other *Run) bool {
 	wrote, kept, held, safe, twin := r.Wrote, r.Kept, r.Held, r.Safe, r.Twin
-	restored, further := r.Restored, other.Changed > r.Changed
+	restored, further := r.Restored, r.NoteChange(other.Changed)
 	if other.Watched && !r.Watched {
 		r.Watched, further = true, true
 	}
-	r.Changed = max(r.Changed, other.Changed)
 	r.Twin, r.Restored = max(twin, other.Twin), restored.Join(other.Restored)
 	if r.Recovery = cmp.Or(r.Recovery, other.Recovery); held < other.Held {
 		r.Recovery, r.NextXID = cmp.Or(other.Recovery, r.Recovery), other.NextXID

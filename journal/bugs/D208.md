@@ -45,7 +45,7 @@ Nodes guessed between them, and were wrong both ways. Keepers now rule the first
 2. A replica's fill returns its receiver's process id. Under any other than that connection's, it waits until the log is known so far, and is dropped if another run answers.
 3. A reader's position is then judged as a writer's. `Named`, `Fed`, `Retract`, `broken` and `lacksWriter` are gone, and so is the rest of [H410](H410.md).
 
-Two differences stay. A run that wrote no cached row has no note, so its readers are kept if a node watched it end. To keep them as far as a feed had shown no write failed seed 96 of the scouts' faults, where a fill was ahead. And a replica's bound may lie one byte into a record that a crash tore.
+Two differences stay. A run that wrote no cached row has no note, so its readers are kept if a node watched it end. To keep them as far as a feed had shown no write failed seed 96 of the scouts' faults, where a fill was ahead. A write or a note counts against them only if it lies before the next fork (seeds 20004445 and 20004902). And a replica's bound may lie one byte into a record that a crash tore.
 
 The cost: a replica that the primary does not show by name, as in a cascade, has its commits wait for a probe of the primary. Beside a keeper of def741c, a read just after a restart can still get a needless `LOST`.
 

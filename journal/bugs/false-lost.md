@@ -11,3 +11,10 @@ These seeds are only partly traced, and may have several causes. `TestSeedsOfOpe
 | 19100247, promotions | 983ee29 | The token is [recorded](../recorded-tokens.md). With no interlock, two servers have timeline 4 from one fork. The node follows the one without the write, and the model's primary has it. Why it follows that one was not traced. |
 | 19100499, promotions with look-ups | 983ee29 | A reader's token lies one byte past a fork. Its run has no note. |
 | 19100568, promotions with look-ups | 983ee29 | A reader's token is from one of two servers with timeline 14, and the node follows the other. |
+
+Readers' positions now [lie in their run's own log](D208.md), which moved all these seeds. Later searches found:
+
+| Seed | Fails at | History |
+| --- | --- | --- |
+| 20004056, changing copies | 22c9e13c | The named primary is out of reach, and keepers take its twin for the present run. A recorded token is judged by the twin's notes. It resembles 19100247. |
+| 20003717, endurance with look-ups | eb301005 | The model gave a token inside a record that a crash then tore. `freshet.token` gives none there. |

@@ -77,7 +77,7 @@ func (v *View) infer(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 	case at.LSN > r.shared && flaw.On(flaw.Undone) && v.Quorum:
 		return foreign, end
 	case at.LSN > r.shared && r.UpgradedTo != 0 && r.History.System != v.History.System,
-		at.LSN <= r.shared && !r.Wrote.Lacks(at.LSN) && seam.Min(r.suspected).Lacks(at.LSN):
+		!r.Wrote.Lacks(at.LSN) && seam.Min(r.suspected).Lacks(min(at.LSN, r.shared)):
 		// The node may have missed what others saw: the rollback of that upgrade, or the end of the last run.
 		return lostIf(v.confirmed(max(arrived, g.Conferred))), end
 	case at.LSN > r.shared || seam.Lacks(at.LSN):

@@ -87,12 +87,21 @@ func (g *Lineage) Advance(progress Progress) {
 	progress.Changed = g.progress.Changed
 	progress.recalled, progress.watching = g.progress.recalled, g.progress.watching
 	g.progress = progress
+	if len(g.notes) > 0 && g.notes[len(g.notes)-1].Made {
+		g.noteChange(max(progress.Held, g.notes[len(g.notes)-1].Began+1))
+	}
+}
+
+func (g *Lineage) noteChange(by wal.LSN) {
+	if g.progress.Changed == 0 && g.Current != 0 && by > g.runs[len(g.runs)-1].Start.Replayed {
+		g.progress.Changed = by
+	}
 }
 
 // Apply notes the feed's last commit.
 func (g *Lineage) Apply(lastCommit origin.Landmark) {
 	if lastCommit.Stamp != 0 {
-		g.progress.Changed = max(g.progress.Changed, lastCommit.Through)
+		g.noteChange(lastCommit.Through)
 	}
 }
 
@@ -217,7 +226,7 @@ func (g *Lineage) edit() {
 	}
 	current := &g.runs[len(g.runs)-1]
 	current.Twin, current.NextXID = max(current.Twin, g.progress.Twin), g.progress.NextXID
-	current.Changed = max(current.Changed, g.progress.Changed)
+	current.NoteChange(g.progress.Changed)
 	current.Watched = g.progress.watching
 	if g.progress.Idle.Through > current.Idle.Through {
 		current.Idle = g.progress.Idle

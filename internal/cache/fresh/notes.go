@@ -33,9 +33,6 @@ func (g *Lineage) Heed(notes []origin.Note, heritage origin.Heritage) (news bool
 	if began := max(first.Began, g.history.Began()); began < current.Start.Replayed {
 		current.Start = wal.SeamAt(began)
 	}
-	if own.Made {
-		g.progress.Changed = max(g.progress.Changed, own.Began+1)
-	}
 	g.measure()
 	if floor := g.notedFloor(g.Current); floor != 0 {
 		g.Restore(protocol.Restored{Heritage: heritage, At: floor})
@@ -154,7 +151,8 @@ func (g *Lineage) measureNotes() {
 		switch n := g.noteOf(r.name); {
 		case r.History.System != g.history.System && !g.upgraded(r):
 		case n >= 0:
-			end, r.Changed = g.notedEnd(n), max(r.Changed, r.Start.Replayed+1)
+			end = g.notedEnd(n)
+			r.NoteChange(min(r.Wrote.Replayed, r.shared))
 		case r.Start.Replayed < max(g.notedFrom(), g.notes[0].GuardedFrom) && !g.mayHaveLostToTwin(r):
 			continue // It is older than they are, or needed none.
 		case r.HasWritten() || !r.seenToItsEnd(&g.runs[i+1]):
@@ -169,8 +167,8 @@ func (g *Lineage) measureNotes() {
 // seam returns where the log ends that a writer's part of a run can stand for, or else a reader's. Keepers see to it that both lie in the run's own log.
 func (r *run) seam(writer bool) wal.Seam {
 	seam := r.Wrote
-	// A run with no write has no note, and its readers saw the rows that it began with.
-	if idle := !writer && r.Watched && !r.HasWritten(); r.unnoted != 0 && !idle {
+	// A run with no write before the fork has no note, and its readers saw the rows that it began with.
+	if idle := !writer && r.Watched && (!r.HasWritten() || r.Changed > r.shared); r.unnoted != 0 && !idle {
 		seam.Replayed = min(seam.Replayed, r.unnoted-1)
 	}
 	if !writer && seam.Replayed < seam.Resumed {

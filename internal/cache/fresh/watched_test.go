@@ -6,6 +6,7 @@ import (
 
 	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -70,5 +71,15 @@ func TestARecordHoldsThoughAnAbandonedRestorePassedIt(t *testing.T) {
 		heeds(origin.Note{Booted: 1, Began: 100, Reach: 480}, origin.Note{Booted: 3, Began: 800, Recovered: true}))
 	if v.reportsWrite(1, 401) == nil {
 		t.Error("the write is lost")
+	}
+}
+
+func TestARunsReadersAreKeptUnlessItHadWrittenBeforeTheFork(t *testing.T) {
+	for commit, want := range map[wal.LSN]fate{0: familiar, 900: familiar, 300: lost} {
+		v := viewAfter(writes(2, 100, 900), watches, func(v *View) { v.Lineage.Apply(origin.Landmark{Through: commit, Stamp: 1}) },
+			begins(forkAt(500), protocol.Incarnation{Booted: 3}, 600), noted(origin.Note{Booted: 1}))
+		if got, _ := v.judge(&token.Part{Incarnation: token.IncarnationOf(2), Position: wal.Position{Timeline: 1, LSN: 400}}, arrival); got != want {
+			t.Errorf("with a commit at %d and no note, a read has fate %d", commit, got)
+		}
 	}
 }

@@ -135,7 +135,8 @@ func (m *Member) notes() []origin.Note {
 // recordReach is what freshet.token does in a transaction of its own. Here the record shares its fate with a commit
 // that is the last of the log, so other tokens stand for those of open transactions.
 func (m *Member) recordReach(commit *Record) bool {
-	if commit != m.tip() || commit.End != m.receiveLSN() || slices.ContainsFunc(m.shard.Members, func(o *Member) bool { return o != m && o.primary }) {
+	wentOn := func(o *Member) bool { return o != m && (o.primary || len(o.log) > len(m.log) && m.isPrefixOf(o)) }
+	if commit != m.tip() || commit.End != m.receiveLSN() || slices.ContainsFunc(m.shard.Members, wentOn) {
 		return false
 	}
 	commit.notes = slices.Clone(m.notes())
