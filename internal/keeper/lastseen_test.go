@@ -69,3 +69,31 @@ func TestANewKeeperTellsAFailoverToALateReplicaFromASideCopy(t *testing.T) {
 		})
 	}
 }
+
+func TestASideCopyIsNotNamedBecauseThePrimaryWasRestoredToBeforeItsFork(t *testing.T) {
+	for name, inSight := range map[string]bool{"in sight": true, "out of sight": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newSealed(t, config.AcksPrimary)
+			s.silent[b], s.silent[c] = true, true
+			s.elapse(time.Second)
+			s.promote(b)
+			s.samples[b].Promotion.By = s.samples[b].Clock
+			s.commit(a, 150)
+			s.elapse(5 * time.Second)
+			s.commit(a, 50)
+			s.restartKeeper()
+			s.silent[b] = !inSight
+			s.elapse(3 * time.Second)
+			s.silent[a] = true
+			s.elapse(time.Second)
+			if inSight {
+				s.samples[b].Promotion = origin.Promotion{By: s.samples[b].Clock, Vague: true} // as after a restart
+			}
+			s.restartKeeper()
+			s.silent[b] = false
+			if s.elapse(3 * time.Second); s.config.Record.Server != s.server(a) {
+				t.Errorf("the record is %+v", s.config.Record)
+			}
+		})
+	}
+}

@@ -17,7 +17,7 @@ To that keeper, both replicas may have been split off during the cut, while the 
 The record dates the primary's last answer (`proof/lastseen.go`), when it strikes a successor off, and when the primary falls silent beside a standby that is none. The note goes once the primary has answered for 2 s more.
 A promotion after it is a failover, unless the primary answers as one again. Either of two things shows that order:
 
-- The fork is at or past the end of the primary's log, as noted.
+- The fork is at or past the end of the primary's log, as noted, and [no date speaks against it](W501.md).
 - The promotion is younger than the note. The note has each member's clock, and its age is the least that any of those has run since. So no two clocks are compared, and one that leaps ahead is outvoted.
 
 The first fix had only the fork, and only for the members just struck off. A replica that lagged still needed the command, as in seed 19100172.

@@ -1,0 +1,20 @@
+# W501: A side copy was admitted because the primary had been restored to before its fork
+
+## Found by
+An independent tester (a model), on real processes. The second fix of [no-successor](no-successor.md) had caused it.
+
+## How it showed
+B was split off. A wrote on, was restored from an earlier snapshot, wrote, and stopped. A restarted node admitted B, and strict reads gave its old rows.
+
+## Cause
+A fork past the end of the primary's log was taken to be later than that end, even against an exact date.
+
+## Fix
+The fork counts only if the promotion is dated at most 2 s before the note, and no member had been seen with such a fork already.
+If no clock in the note answers, the date is held against the old primary's clock. That can only refuse.
+
+## Cost
+A failover to a standby that no keeper ever saw needs `freshet promoted`, if no other member answers and its clock is over 2 s behind the old primary's.
+
+## Test
+`TestASideCopyIsNotNamedBecauseThePrimaryWasRestoredToBeforeItsFork` failed before.
