@@ -106,7 +106,7 @@ func (rd *Reader) scoutAhead(now clock.Instant) bool {
 		}
 		// A primary flushes a change of the catalog before it shows it, so no probe could vouch for the log past one.
 		m := rd.ledger.Member(member)
-		rd.openScout(member, origin.ScoutRequest{Restart: from, SameCatalog: m.Primary && !flaw.On(flaw.ScoutCatalog)})
+		rd.openScout(now, member, origin.ScoutRequest{Restart: from, SameCatalog: m.Primary && !flaw.On(flaw.ScoutCatalog)})
 		s.ahead, s.forGap, s.neededAt = &memberAhead{member: member, run: m.Started}, false, now
 		return true
 	}

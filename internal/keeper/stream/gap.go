@@ -85,6 +85,17 @@ func (rd *Reader) splice(now clock.Instant) {
 	rd.subscribers.ReportToAll()
 }
 
+// giveUpGap ends a silent scout that is all that nodes still wait for. Their own patience begins only once the stream is current.
+func (rd *Reader) giveUpGap(now clock.Instant) {
+	if s := &rd.scout; s.state != closed && s.forGap && !rd.Late(now) && now.Sub(s.heardAt) > silentScout {
+		s.early, s.pause = false, max(s.pause, silentScout/4) // The pause must last until the other keeper has given up too.
+		rd.ScoutEnded(now, s.id)
+	}
+}
+
+// silentScout is as long as a node waits for one that starts beside a current stream.
+const silentScout = 8 * time.Second
+
 // forked forgets what lies beyond a fork.
 func (g *gaps) forked(shared wal.LSN) {
 	if g.restart.After > shared {

@@ -60,6 +60,8 @@ type scout struct {
 	// ahead is set if it reads log that no stream can reach. It then outlasts the stream.
 	ahead *memberAhead
 
+	// heardAt is when it was opened, or last said anything.
+	heardAt           clock.Instant
 	neededAt, retryAt clock.Instant
 	pause             time.Duration
 }
@@ -77,6 +79,7 @@ func (rd *Reader) ScoutStarted(now clock.Instant, id ScoutID, start origin.Scout
 	case start.Timeline != s.history.Timeline || start.Fingerprint != s.facts.Fingerprint:
 		rd.ScoutEnded(now, id) // the member changed meanwhile
 	default:
+		s.heardAt = now
 		s.state, s.after, s.described, s.log = open, start.After, start.Described, Log{Base: start.After, Head: start.After}
 	}
 }
@@ -84,6 +87,7 @@ func (rd *Reader) ScoutStarted(now clock.Instant, id ScoutID, start origin.Scout
 // ScoutProgress takes the keys of the next commits, after which none is missing up to through.
 func (rd *Reader) ScoutProgress(now clock.Instant, id ScoutID, commits []origin.Commit, through wal.LSN) {
 	if s := &rd.scout; id == s.id && s.state == open {
+		s.heardAt = now
 		s.log.Append(now, commits, through)
 		if !s.forGap {
 			s.log.dropWhile(func(r *Record) bool { return r.End <= rd.log.Checked })
@@ -130,9 +134,10 @@ func (rd *Reader) closeScout() {
 	rd.scout.state, rd.scout.log, rd.scout.torn.to, rd.scout.ahead = closed, Log{}, 0, nil
 }
 
-func (rd *Reader) openScout(member int, request origin.ScoutRequest) {
+func (rd *Reader) openScout(now clock.Instant, member int, request origin.ScoutRequest) {
 	s := &rd.scout
 	s.id++
+	s.heardAt = now
 	s.state, s.stream, s.history, s.facts = opening, rd.stream.id, rd.ledger.Leadership.History(), rd.facts.Version()
 	s.after, s.early, request.History = request.After, rd.stream.state != open, s.history
 	rd.effects.OpenScout(s.id, member, request)
@@ -168,7 +173,7 @@ func (rd *Reader) stepScout(now clock.Instant) {
 			if !s.forGap {
 				gap.After = rd.log.Checked
 			}
-			rd.openScout(rd.stream.member, origin.ScoutRequest{Restart: gap})
+			rd.openScout(now, rd.stream.member, origin.ScoutRequest{Restart: gap})
 		}
 	case !usable || s.stream != rd.stream.id || !s.history.Equal(source.History) || s.facts != rd.facts.Version():
 		rd.closeScout()
@@ -187,6 +192,7 @@ func (rd *Reader) stepScout(now clock.Instant) {
 	if s.state == open && s.forGap {
 		rd.splice(now)
 	}
+	rd.giveUpGap(now)
 }
 
 // torn reports whether proofs wait for log that a replica holds and may never replay, now that its primary is silent.
