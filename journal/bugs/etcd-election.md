@@ -11,5 +11,10 @@ Under `quorum`, a node that has missed both etcd and another node for 1.5 s may 
 Keepers now [keep their locks](../zones.md#an-election-in-etcd) meanwhile, so misses go on as soon as etcd does. To go on without it, a keeper would have to believe in the record for over 2 s and not 0.4.
 Every failover's first fill would then wait that much longer. Failovers are the more common, so we did not try it.
 
+## The bench
+`tramline-zone.yaml` with `--async` allows no refusal of a read that is due before its first zone dies, and often has one. A shortened copy, with each such error printed, had 7 in three runs at scale 0.8, and none in three at 0.4.
+All 7 were sent in the last 4 ms before the fault. Four were on a shard that lost a replica, and waited for etcd. Three were on the shard that lost its primary, and found no keeper that could spend the limit.
+Each gave up after 1 s. So that limit can still fail.
+
 ## Test
 Expected to fail: `TestMissesGoOnWhileAMemberIsLostAndEtcdElectsALeader`.

@@ -8,7 +8,7 @@
 | def741c | 97.14%, 97.11%, 97.08% | 3.1%, 3.1%, 3.2% | 0, 0, 1 |
 | b640e068 | 98.03%, 98.13%, 97.15% | within it, within it, 3.0% | 1, 1, 0 |
 
-The single key was not traced. The bench counts a read by when it was due, so it may be one that was under way when the zone died at 10 s.
+The single key is [another bug](etcd-election.md#the-bench).
 
 ## How it shows
 A primary freezes with a commit that no replica has. One is promoted, and reads go on. The old primary wakes, and the shard is refused until it is rewound, 4 s later. No answer is wrong.
