@@ -105,7 +105,7 @@ func (s *supply) sourced() wal.LSN { return cmp.Or(s.unsourced, wal.Never) }
 // Adrift reports whether a replica may have turned to a run of the primary that has not answered.
 func (c *Continuity) Adrift(i int) bool {
 	m := &c.members[i]
-	return !m.Primary && (m.supply.connectedAt != 0 || m.supply.gainedAt != 0)
+	return !m.Primary && (m.supply.connectedAt != 0 && !c.restsOnDemoted(i) || m.supply.gainedAt != 0)
 }
 
 // pageHeaderBytes is the most that can lie between the end of one record and the start of the next.
