@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,7 +41,9 @@ func TestAQuorumIsServedAfterAFailoverWhileEtcdIsDown(t *testing.T) {
 	s.samples[c].History = s.samples[b].History
 	var broken error
 	if s.pass(3 * time.Second); !s.proving() {
-		broken = errors.New(s.problem(s.now))
+		if broken = errors.New(s.problem(s.now)); !strings.Contains(broken.Error(), "repair etcd") {
+			t.Errorf("the refusal has no remedy that works: %v", broken)
+		}
 	}
 	s.etcdDown = false
 	s.passProving(t, true)

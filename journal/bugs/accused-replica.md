@@ -19,6 +19,8 @@ The simulated operator rebuilds such a replica only if the record has named both
 ## Why it is open
 As in twin-followers, a replica that took one record from A and then turned to B would answer just the same. Even its log would be the same, so to clear the mark could give wrong rows.
 
+Seed 19100718 of `TestRandomFaultsWithLookups` at 354abfa6 has the same twins. The named one was out of reach while etcd was restored to before its naming, and the other answered.
+
 ## The search for flaws
 The seed fails alike before and after the [changes for the real size](../real-size.md). Those only moved the first seed that shows the flaw `CatchUp` past this one.
 At first every search went on past any seed that failed with this refusal, which could have hidden a new way to accuse a replica. Now only that one search leaves out that one seed.

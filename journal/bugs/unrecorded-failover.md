@@ -13,5 +13,7 @@ Until then, the new timeline may be given up, or a twin of it named by a keeper 
 def741c's exemption was put back, for `acks: quorum` only. `TestAReadOnATimelineThatWasNeverAdmittedIsNoLoss` then failed: a session that had read on the timeline got `LOST` when it was given up.
 To serve only hits, as of the fork, would avoid that. But a keeper validates its stream only on the newest history, and cannot tell whose replica the third member is. That was not built.
 
+The refusal used to advise `freshet promoted`, which needs etcd too. It now names etcd, and the test checks that.
+
 ## Test
 `TestAQuorumIsServedAfterAFailoverWhileEtcdIsDown` is expected to fail.

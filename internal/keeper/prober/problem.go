@@ -57,6 +57,9 @@ func (pr *Prober) ProofProblem(now clock.Instant) string {
 	if problem := pr.ledger.Leadership.RivalsProblem(); problem != "" {
 		return problem
 	}
+	if r := &pr.recording; r.naming && (r.writing || r.writeErr != nil) {
+		return fmt.Sprintf("a member has been promoted, and etcd has not recorded that: %v; if this lasts, repair etcd", cmp.Or(r.writeErr, errNoAnswer))
+	}
 	for i, member := range pr.config.Spec.Members {
 		if pr.ledger.PromotedWhileOut(i) && !pr.PrimaryAnswers(now) {
 			return fmt.Sprintf("member %s: %s", member.Name, promotedWhileOut)

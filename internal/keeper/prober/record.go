@@ -29,6 +29,8 @@ const (
 // recording schedules the reads and writes of the record.
 type recording struct {
 	reading, writing bool
+	// naming says that the record is yet to take a new primary.
+	naming bool
 	// readSent is when the last read left.
 	readSent clock.Instant
 	// due says that a member has answered, or the primary has not, since the record was compared with the ledger at comparedAt.
@@ -106,6 +108,7 @@ func (pr *Prober) writeRecord(now clock.Instant) {
 	}
 	r.due, r.comparedAt = false, now
 	next, changed := pr.ledger.NextRecord(now, pr.config.FormerLists)
+	r.naming = pr.config.Record.Believed() && !next.History.Equal(pr.config.Record.History)
 	if !changed {
 		r.writeErr = nil
 		return
