@@ -16,5 +16,5 @@ Readers' positions now [lie in their run's own log](D208.md), which moved all th
 
 | Seed | Fails at | History |
 | --- | --- | --- |
-| 20004056, changing copies | 22c9e13c | The named primary is out of reach, and keepers take its twin for the present run. A recorded token is judged by the twin's notes. It resembles 19100247. |
+| 20004056, changing copies | 22c9e13c | The named primary is out of reach, and keepers take its twin for the present run. A recorded token is judged by the twin's notes. It resembles 19100247. **Fixed:** beside a twin only a proof confirms a loss. `TestBesideATwinOnlyAProofConfirmsALoss` fails without that. |
 | 20003717, endurance with look-ups | eb301005 | The model gave a token inside a record that a crash then tore. `freshet.token` gives none there. |

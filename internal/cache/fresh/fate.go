@@ -182,6 +182,8 @@ func (v *View) confirmed(since clock.Instant) bool { return v.confirmedAt() >= s
 func (v *View) confirmedAt() clock.Instant {
 	if v.Solo {
 		return v.Lineage.Unanimous
+	} else if v.Lineage.progress.Twin != 0 {
+		return v.Horizon // Only a proof shows that the node follows the right twin.
 	}
 	return max(v.Lineage.Unanimous, v.Horizon)
 }

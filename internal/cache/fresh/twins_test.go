@@ -83,3 +83,13 @@ func TestAFailoverFromATimelineWithTwinsKeepsNoWriteThatLacksANote(t *testing.T)
 		t.Errorf("a write of a twin that was last seen near the fork has fate %d", got)
 	}
 }
+
+func TestBesideATwinOnlyAProofConfirmsALoss(t *testing.T) {
+	v := viewAfter(promotedOnB, startsOn("a", 500), advances(Progress{Held: 600, Twin: 900}))
+	if v.Horizon, v.Lineage.Unanimous = 0, arrival; v.fateOfWrite(2, 2, 704) != doubtful {
+		t.Error("the other twin's write is judged by a log that may not be the shard's")
+	}
+	if v.Horizon = arrival; v.fateOfWrite(2, 2, 704) != lost {
+		t.Error("a proof does not end the doubt")
+	}
+}

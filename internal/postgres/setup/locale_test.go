@@ -13,6 +13,9 @@ import (
 func TestTheListOfStandbysIsReadAlikeInEveryLocale(t *testing.T) {
 	t.Parallel()
 	primary := start(t, specOf(1), 0)
+	if !pgtest.Value[bool](t, primary, "SELECT EXISTS (SELECT FROM pg_collation WHERE collname = 'tr-x-icu')") {
+		t.Skip("this build of PostgreSQL has no Turkish locale")
+	}
 	pgtest.Exec(t, primary, "CREATE DATABASE turkish TEMPLATE template0 ENCODING UTF8 LOCALE_PROVIDER icu ICU_LOCALE 'tr-TR'")
 	conn := pgtest.Connect(t, primary.DSN+"&dbname=turkish")
 	for _, script := range []string{tripsSQL, setup.SQL(specOf(1), 0, pgshard.TierRole)} {
