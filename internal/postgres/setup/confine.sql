@@ -140,7 +140,7 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   k freshet.keys;
 BEGIN
-  LOCK freshet.released IN EXCLUSIVE MODE; -- as in freshet.begin_move
+  LOCK freshet.released IN SHARE UPDATE EXCLUSIVE MODE; -- as in freshet.begin_move
   SET LOCAL freshet.mending = on;
   SET LOCAL synchronous_commit = local; -- the locks last as long as a wait for a replica would
   IF prefix IS NULL THEN
@@ -203,7 +203,7 @@ BEGIN
   IF freshet.keeps_snapshot() THEN
     RAISE 'call freshet.confine after BEGIN ISOLATION LEVEL READ COMMITTED' USING ERRCODE = 'invalid_transaction_state';
   END IF;
-  LOCK freshet.released IN EXCLUSIVE MODE; -- as in freshet.begin_move
+  LOCK freshet.released IN SHARE UPDATE EXCLUSIVE MODE; -- as in freshet.begin_move
   CALL freshet.confine_to(freshet.owned_buckets());
 END
 $$;
@@ -215,7 +215,7 @@ DECLARE
   unused regprocedure;
   home   varbit;
 BEGIN
-  LOCK freshet.released IN EXCLUSIVE MODE; -- as in freshet.begin_move
+  LOCK freshet.released IN SHARE UPDATE EXCLUSIVE MODE; -- as in freshet.begin_move
   -- A mover's set-up keeps what the shard has released.
   SELECT string_agg(((owned OR freshet.is_mover()) AND bucket IS NOT NULL)::integer::text, '' ORDER BY b)::varbit INTO home
   FROM freshet.shard, generate_series(0, buckets - 1) b LEFT JOIN freshet.ownership ON bucket = b;

@@ -15,7 +15,8 @@ DECLARE
 BEGIN
   PERFORM freshet.await_admission();
   -- A commit keeps such a lock until other sessions can see its changes to the catalog, which is not so of a row's.
-  LOCK freshet.released IN EXCLUSIVE MODE;
+  -- A stronger one would wait for any role that has merely prepared a write to the table.
+  LOCK freshet.released IN SHARE UPDATE EXCLUSIVE MODE;
   SELECT * INTO STRICT shard FROM freshet.shard FOR UPDATE;
   IF (cardinality(moved) > 0 AND 0 <= ALL (moved) AND shard.buckets > ALL (moved)) IS NOT TRUE THEN
     RAISE 'name one or more buckets from 0 to %', shard.buckets - 1;
@@ -376,7 +377,11 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '10s' 
 BEGIN
   LOCK freshet.ownership IN EXCLUSIVE MODE;
 EXCEPTION WHEN lock_not_available THEN
-  RAISE 'a mover''s transaction is still open on this shard; call again when it has ended' USING ERRCODE = 'object_not_in_prerequisite_state';
+  RAISE 'a mover''s transaction is still open on this shard (%); call again when it has ended, or end it with pg_terminate_backend', (
+    SELECT string_agg(DISTINCT coalesce('process ' || pid || ' of role ' || quote_ident(usename), 'a prepared one'), ', ') FROM pg_locks LEFT JOIN pg_stat_activity USING (pid)
+    WHERE relation = 'freshet.ownership'::regclass AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+      AND granted AND mode NOT IN ('AccessShareLock', 'SIReadLock') AND pid IS DISTINCT FROM pg_backend_pid())
+    USING ERRCODE = 'object_not_in_prerequisite_state';
 END
 $$;
 
