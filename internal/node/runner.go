@@ -68,13 +68,14 @@ func startRunner(n *node, view *cluster.View, cfg keeper.Config) *runner {
 	r := &runner{node: n, spec: spec, shard: cfg.Shard, config: cfg, told: cfg, toldSerial: view.Serial, logger: n.logger.With("shard", cfg.Shard)}
 	r.tables.Store(&spec.Tables)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
-	var direct []string
-	for _, member := range cfg.Spec.Members {
-		direct = append(direct, member.URL)
+	targets := map[string]postgres.Target{}
+	for i, member := range cfg.Spec.Members {
+		target := postgres.Target{Spec: spec, Shard: cfg.Shard, Member: i, Node: string(n.id), Logins: n.cluster.Logins}
+		targets[member.URL], targets[member.FillURL] = target, target
 	}
 	r.filler = fill.New(fill.Options{
-		Run:    func(work func(postgres.Task)) { n.loop.Run(func(task *reactor.Task) { work(task) }) },
-		Direct: direct, ApplicationName: "freshet:" + string(n.id) + ":fill", Logins: n.cluster.Logins,
+		Run:     func(work func(postgres.Task)) { n.loop.Run(func(task *reactor.Task) { work(task) }) },
+		Targets: targets, ApplicationName: "freshet:" + string(n.id) + ":fill", Logins: n.cluster.Logins,
 	})
 	r.probed, r.queries = map[int]postgres.Identity{}, queries{}
 	r.keeper = keeper.New(clock.Now(), cfg, rand.Uint64(), r)

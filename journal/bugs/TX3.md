@@ -1,4 +1,4 @@
-# TX3: a frozen node's fill keeps its lock behind a pooler, or on a Unix socket (open in part)
+# TX3: a frozen node's fill keeps its lock behind a pooler, or on a Unix socket
 
 ## Found by
 An independent tester (a model).
@@ -19,15 +19,19 @@ So only another session can end it. Once a second, each keeper's probe looks for
 It first knew a fill by its role and `application_name` alone. A second reader (a model) found that PgBouncer 1.18 leaves that name on the session for a next client that sets none, so an application's
 long transaction was taken for a fill if the pooler gave both one role. The session's last statement must now also start with the comment that all of a fill's have.
 
-**What is left** is a tier with no node that still runs, and a pooler that does not pass on `application_name`.
+For a tier with no node that still runs, a filler with such a connection keeps a watchdog session on the member. It sends eight rounds ahead, each of which waits a second and then ends stuck fills.
+So the member goes on for 7 s after a freeze. As in [frozen-slot](frozen-slot.md), it sleeps in transactions of 10 ms.
+
+Both ways need a pooler to pass on `application_name` and the role.
 
 **Tried and undone:** on a Unix socket, each lookup became a cursor `WITH HOLD`, whose rows a second transaction sent. That freed the lock. But it gave [a wrong answer](W401.md), and with no kept plans it was [too slow to serve the limit](W407.md).
 
-Not built: sending a pooled batch as one message, which would put keys into the SQL's text; and a session that sleeps on the server and then ends stuck fills, whose snapshots would hold up a replica's replay.
+Not built: sending a pooled batch as one message, which would put keys into the SQL's text.
 
 ## Cost
 One more setting in each pooled transaction, and one more statement a second in each probe.
+Over a Unix socket, or a pooler on 16, each keeper has one more connection while it fills, with 100 empty transactions a second.
 
 ## Test
-`TestAPooledFillThatIsHalfSentGivesUpItsLock` fails without the fix, and is expected to fail on PostgreSQL 16. `TestAFillThatIsNeverReadOverAUnixSocketGivesUpItsLock` is expected to fail. Neither has a second node.
+`TestAFillThatIsNeverReadOverAUnixSocketGivesUpItsLock` fails without the watchdog, as does `TestAPooledFillThatIsHalfSentGivesUpItsLock` on PostgreSQL 16.
 `TestAnotherNodesProbesEndAFrozenFillAndNothingElse` fails without the probes' look.

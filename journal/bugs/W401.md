@@ -13,7 +13,7 @@ Beside a job that truncated and reloaded a partition in one transaction, plain a
 To bind the lookup as a plain statement first, which takes the locks, cured it. The cursors were then [taken out](W407.md) altogether.
 
 ## Cost
-TX3 is open again.
+TX3 needed another fix.
 
 ## Test
 `TestARowIsNotAbsentFromAPartitionThatIsReloadedDuringItsFill` failed before.

@@ -10,10 +10,10 @@ The command failed for its function, as meant. Misses and migrations then failed
 The [check for an owner's code](owners-code.md) counted the invalid index that such a command leaves.
 
 ## Fix
-It passes over invalid indexes, as the planner does. A `REINDEX` invalidates the table, so the next batch checks again.
+At first it passed over invalid indexes, which a `REINDEX` could then bring in unseen. Now the command fails before its first commit, and leaves no index.
 
 ## Cost
-That bug's race takes an owner one command in place of two.
+None.
 
 ## Test
-`TestWhatARefusedConcurrentIndexLeavesStopsNothing` failed before.
+`TestARefusedConcurrentIndexIsNeverCommitted` failed before.

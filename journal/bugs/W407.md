@@ -13,7 +13,7 @@ A look-up on 24 partitions had over half of its misses refused. By TCP, all were
 The cursors are gone. They had caused two bugs to cure a hang.
 
 ## Cost
-TX3 is open again.
+TX3 needed another fix.
 
 ## Test
 The tester's script. The project has no test of this rate, but the fills' tests now also run over a Unix socket.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"slices"
 	"strconv"
 	"time"
 
@@ -63,6 +62,8 @@ type conn struct {
 	// pooled says that each transaction may get another session, which other clients share. So
 	// nothing is prepared, and settings are made anew each time.
 	pooled bool
+	// untimed says that no timer of the member is sure to end a frozen node's fill: see EndStuck.
+	untimed bool
 	// checksCode says that the member had freshet.readable at lookedAt.
 	checksCode bool
 	lookedAt   time.Time
@@ -82,6 +83,8 @@ type conn struct {
 	// askedAt is when the present question was sent.
 	askedAt time.Time
 	unwatch func() bool
+	// release, if set, gives up the member's watchdog.
+	release func()
 }
 
 // configure returns a configuration for a member, which may be behind a pooler.
@@ -92,7 +95,7 @@ func configure(member string, options Options) (*pgconn.Config, error) {
 	}
 	config.ValidateConnect = nil // The lease says which role the member must have.
 	// A pooler refuses most start-up parameters, so the other settings come later.
-	if slices.Contains(options.Direct, member) {
+	if target, known := options.Targets[member]; known && target.Config().URL == member {
 		// A node may freeze before its first statement.
 		config.RuntimeParams["idle_session_timeout"] = settings.Patience.String()
 	}
@@ -142,15 +145,18 @@ func connect(ctx context.Context, task postgres.Task, member string, options Opt
 func (c *conn) start() error {
 	// A pooler greets its clients with a process id of its own making.
 	c.allow(silence)
-	results, err := c.pg.Exec(context.Background(), begin+"; SELECT pg_catalog.pg_backend_pid(), "+hasCheckSQL+"; COMMIT").ReadAll()
+	results, err := c.pg.Exec(context.Background(), begin+"; SELECT pg_catalog.pg_backend_pid(), "+hasCheckSQL+
+		", pg_catalog.inet_client_addr() IS NULL, pg_catalog.current_setting('transaction_timeout', true) IS NULL; COMMIT").ReadAll()
 	if err != nil {
 		return err
 	}
-	if len(results) != 3 || len(results[1].Rows) != 1 || len(results[1].Rows[0]) != 2 {
+	if len(results) != 3 || len(results[1].Rows) != 1 || len(results[1].Rows[0]) != 4 {
 		return errReply
 	}
-	c.checksCode, c.lookedAt = string(results[1].Rows[0][1]) == "t", time.Now()
-	if c.pooled = string(results[1].Rows[0][0]) != strconv.FormatUint(uint64(c.pg.PID()), 10); c.pooled {
+	row := postgres.Text(results[1].Rows[0])
+	bySocket, lacksTimer := row[2] == "t", row[3] == "t"
+	c.pooled, c.checksCode, c.lookedAt = row[0] != strconv.FormatUint(uint64(c.pg.PID()), 10), row[1] == "t", time.Now()
+	if c.untimed = bySocket || c.pooled && lacksTimer; c.pooled {
 		return nil
 	}
 	session := maps.Clone(fillSettings)
@@ -304,4 +310,7 @@ func (c *conn) close() {
 	c.unwatch()
 	c.allow(silence / 10)
 	_ = c.pg.Close(context.Background()) // The connection is gone either way.
+	if c.release != nil {
+		c.release()
+	}
 }

@@ -14,6 +14,9 @@ import (
 // Signature starts each statement of a batch.
 const Signature = signature
 
+// TransactionSettings is the statement with which a pooled batch makes its settings.
+var TransactionSettings = transactionSettings
+
 // SettleAfter is how many batches make a connection settle.
 const SettleAfter = settleAfter
 

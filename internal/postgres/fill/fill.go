@@ -31,8 +31,8 @@ type Options struct {
 	// Logins, if set, gives those for a member's URL.
 	// It is asked at each connection attempt.
 	Logins config.Logins
-	// Direct lists the URLs that are known to have no pooler in the way.
-	Direct []string
+	// Targets has the members by their URL, which has no pooler in the way, and by their FillURL.
+	Targets map[string]postgres.Target
 	// MaxConnsPerMember defaults to 3. Connections are opened when leases queue up.
 	MaxConnsPerMember int
 	// IdleTimeout is how long an unused connection stays open. It defaults to a minute.
@@ -52,6 +52,8 @@ type Filler struct {
 	// mu guards members and everything in them. It is never held during I/O.
 	mu      sync.Mutex
 	members map[string]*member
+	// watchdogs is indexed by the members' own URLs.
+	watchdogs map[string]*watchdog
 }
 
 // job is a lease on its way to a member.
@@ -66,7 +68,7 @@ type job struct {
 func New(options Options) *Filler {
 	options.MaxConnsPerMember = cmp.Or(max(options.MaxConnsPerMember, 0), 3)
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, time.Minute)
-	f := &Filler{options: options, members: map[string]*member{}}
+	f := &Filler{options: options, members: map[string]*member{}, watchdogs: map[string]*watchdog{}}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	return f
 }
@@ -92,6 +94,10 @@ func (f *Filler) Close() {
 func (f *Filler) HangUp(url string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if w := f.watchdogs[url]; w != nil {
+		w.stop()
+		f.startWatchdog(w, f.options.Targets[url])
+	}
 	if m := f.members[url]; m != nil {
 		m.hangUps++
 		for _, w := range m.sleeping {

@@ -89,6 +89,9 @@ func (f *Filler) work(task postgres.Task, m *member) {
 			failAll(f.abandon(m, err), obstructed{err, origin.MemberFails})
 			return
 		}
+		if c.untimed {
+			c.release = f.watch(m.url)
+		}
 		for c.usable() {
 			switch f.take(m, &w) {
 			case retire:

@@ -21,11 +21,14 @@ var StuckSQL = fmt.Sprintf(`SELECT pid FROM pg_stat_get_activity(NULL)
 WHERE xact_start < clock_timestamp() - interval '%d ms' AND starts_with(query, '%s')
   AND application_name LIKE 'freshet:%%:fill' AND pg_get_userbyid(usesysid) = session_user`, settings.Patience.Milliseconds(), signature)
 
+var endingSQL = "pg_terminate_backend(pid) FROM (" + StuckSQL + ") stuck"
+
+const insufficientPrivilege = "42501"
+
 // EndStuck ends those fills, whose nodes are frozen and which hold their tables' locks. No timer ends a backend that waits to write
 // to a Unix socket, nor on PostgreSQL 16 one that waits for the rest of a batch from a pooler. Only another session can.
 func EndStuck(ctx context.Context, conn *pgconn.PgConn) error {
-	const insufficientPrivilege = "42501"
-	_, err := postgres.Query(ctx, conn, "SELECT pg_terminate_backend(pid) FROM ("+StuckSQL+") stuck")
+	_, err := postgres.Query(ctx, conn, "SELECT "+endingSQL)
 	if postgres.SQLState(err) == insufficientPrivilege {
 		return nil // the member's owner has taken the function away, which must not fail a probe
 	}
