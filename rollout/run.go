@@ -48,7 +48,7 @@ func (p *primary) askRun(ctx context.Context) (run, error) {
 	if now.hasHistory != last.hasHistory && (err == nil || notSetUp(err)) {
 		now, err = p.describe(ctx, now.hasHistory)
 	}
-	if now.incarnation == last.incarnation && now.end.Timeline == last.end.Timeline && last.began.Before(now.began) {
+	if now.sameRun(last) && last.began.Before(now.began) {
 		now.began = last.began
 	}
 	if now.routes = last.routes; err == nil && (!now.continues(last) || time.Since(now.routes.at) > spread) {
@@ -94,6 +94,8 @@ func notSetUp(err error) bool {
 	return errors.As(err, &coded) && slices.Contains([]string{undefinedTable, undefinedFunction, undefinedSchema}, coded.SQLState())
 }
 
+var errTwoPrimaries = errors.New("its pool has lately led to two primaries, so the query may have run on the other; stop the old one")
+
 // present asks the primary now. It waits only briefly for one that has fallen silent.
 func (p *primary) present(ctx context.Context) (run, error) {
 	wait := bound
@@ -103,15 +105,22 @@ func (p *primary) present(ctx context.Context) (run, error) {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	now, err := p.running.since(ctx, time.Now())
+	if err == nil && p.runs.alternate() {
+		err = errTwoPrimaries
+	}
 	if err != nil {
 		return now, fmt.Errorf("ask the primary of shard %d what it has: %w", p.shard, err)
 	}
 	return now, nil
 }
 
+func (r run) sameRun(other run) bool {
+	return r.incarnation == other.incarnation && r.end.Timeline == other.end.Timeline
+}
+
 // continues reports whether nothing but writes has happened since an earlier answer.
 func (r run) continues(earlier run) bool {
-	sameLog := r.incarnation == earlier.incarnation && r.end.Timeline == earlier.end.Timeline && r.database == earlier.database
+	sameLog := r.sameRun(earlier) && r.database == earlier.database
 	return sameLog && r.epoch == earlier.epoch && r.floor() == earlier.floor() && r.contents() == earlier.contents()
 }
 
@@ -142,17 +151,33 @@ type runs struct {
 	mu     sync.Mutex
 	newest run
 	past   []run
+	// former is the last answer of another run than the newest, and returned when such a run last answered again.
+	former   run
+	returned time.Time
 }
 
 func (rs *runs) add(now run) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
+	if now.incarnation != 0 && !now.sameRun(rs.newest) {
+		if now.sameRun(rs.former) {
+			rs.returned = now.at
+		}
+		rs.former = rs.newest
+	}
 	if rs.newest = now; len(rs.past) == 0 || now.at.Sub(rs.past[len(rs.past)-1].at) > rs.lag/8 {
 		rs.past = append(rs.past, now)
 	}
 	for len(rs.past) > 1 && now.at.Sub(rs.past[1].at) > rs.lag {
 		rs.past = rs.past[1:]
 	}
+}
+
+// alternate reports whether two runs have lately answered in turn.
+func (rs *runs) alternate() bool {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	return time.Since(rs.returned) < spread
 }
 
 func (rs *runs) last() run {
