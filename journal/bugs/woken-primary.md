@@ -28,6 +28,7 @@ The keys go with every report, and keepers and nodes keep each for 2 s more, whi
 
 The whole shard is still refused after any later write, DDL, or over 256 keys, under `acks: quorum`, for any but the last primary, and without scouts.
 The first version also spared a quorum's old primary, which failed `TestWritesThatADeposedPrimaryAcknowledgedAreALoss`. The next asked for a silence before the audit, and missed short freezes.
+A reading of the result found that an audit which could not start, on an unchanged log, ended the dispute and left the writes excused. That now stops the shard: `TestProofsGoOnBesideADeposedPrimarysWritesOnlyWhileItsKeysAreKnown`.
 
 ## Cost
 While any key is refused, the shard's hits take the slower path, and local readers ask their node. That was not measured. The first audit reads its log twice.

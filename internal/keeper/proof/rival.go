@@ -27,7 +27,7 @@ func (l *Leadership) noteCommits(m *Member, next *origin.Sample) {
 	}
 	if unwritten(next, l.history) {
 		m.committed, m.commitsApart = min(m.committed, next.UnwrittenSince), false
-	} else if m.UnwrittenSince != 0 && next.Held > m.Held {
+	} else if m.Dispute != nil || m.UnwrittenSince != 0 && next.Held > m.Held {
 		m.committed = max(m.committed, next.Held) // A commit may have shown before it was flushed.
 	}
 	if next.Primary && !same {
