@@ -42,6 +42,8 @@ type Run struct {
 	InterludeAfter origin.ServerTime `codec:"ignorable" json:",omitempty"`
 	// Changed is the first position by which it was seen to have a commit to a cached table, or its note, or zero.
 	Changed wal.LSN `codec:"ignorable" json:",omitempty"`
+	// Clean says that it began after a clean stop, so that Start is where the checkpoint of that begins.
+	Clean bool `codec:"ignorable" json:",omitempty"`
 	// Watched says that some node was in touch with the keepers from its last answer until the next run's first.
 	Watched bool `codec:"ignorable" json:",omitempty"`
 }
@@ -84,8 +86,8 @@ func (r *Run) Is(other *Run) bool { return r.Booted == other.Booted && r.History
 func (r *Run) Learn(other *Run) bool {
 	wrote, kept, held, safe, twin := r.Wrote, r.Kept, r.Held, r.Safe, r.Twin
 	restored, further := r.Restored, r.NoteChange(other.Changed)
-	if other.Watched && !r.Watched {
-		r.Watched, further = true, true
+	if other.Watched && !r.Watched || other.Clean && !r.Clean {
+		r.Watched, r.Clean, further = r.Watched || other.Watched, r.Clean || other.Clean, true
 	}
 	r.Twin, r.Restored = max(twin, other.Twin), restored.Join(other.Restored)
 	if r.Recovery = cmp.Or(r.Recovery, other.Recovery); held < other.Held {

@@ -62,6 +62,9 @@ func (v *View) infer(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 		return v.judgeStranger(part, arrived)
 	}
 	seam := r.seam(part.Exact)
+	if !part.Exact && g.endsShutdown(r, at.LSN) {
+		at.LSN = r.Wrote.Replayed
+	}
 	end := min(r.shared, seam.Replayed, r.suspected.Replayed)
 	switch {
 	case at.LSN < r.floor:

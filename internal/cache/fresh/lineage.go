@@ -293,7 +293,7 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 	}
 	g.edit()
 	g.segmentBytes, g.progress.Changed = next.Segment, 0
-	current := run{Run: protocol.Run{Booted: next.Booted, History: g.history, Start: next.Start(g.history), Wrote: whole, Kept: whole},
+	current := run{Run: protocol.Run{Booted: next.Booted, History: g.history, Start: next.Start(g.history), Wrote: whole, Kept: whole, Clean: next.Recovered == 0},
 		name: token.IncarnationOf(next.Booted), member: next.Member}
 	if old := g.replaced; old != nil && g.upgrades(old, next) {
 		for i := range g.runs {
@@ -306,7 +306,7 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 	g.runs = slices.DeleteFunc(g.runs, func(r run) bool {
 		if r.Is(&current.Run) {
 			current.Start, current.Twin, current.Restored, current.Recovery = current.Start.Min(r.Start), r.Twin, r.Restored, r.Recovery
-			current.Changed = r.Changed
+			current.Changed, current.Clean = r.Changed, current.Clean || r.Clean
 			current.Interlude, current.InterludeAfter = r.Interlude, r.InterludeAfter
 		}
 		return r.Is(&current.Run)

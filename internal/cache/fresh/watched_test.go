@@ -83,3 +83,22 @@ func TestARunsReadersAreKeptUnlessItHadWrittenBeforeTheFork(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadAtTheEndOfAShutdownsCheckpointIsKept(t *testing.T) {
+	for name, c := range map[string]struct {
+		recovered, resumed, read wal.LSN
+		want                     fate
+	}{
+		"within a page":           {0, 1000, 1120, familiar},
+		"across two":              {0, 8128, 8272, familiar},
+		"past it":                 {0, 1000, 1160, lost},
+		"after a copy's recovery": {1000, 1000, 1120, lost},
+	} {
+		restart := begins(wal.History{System: 1, Timeline: 1}, protocol.Incarnation{Booted: 2, Recovered: c.recovered, Resumed: c.resumed}, 9000)
+		for _, v := range []*View{viewAfter(writes(1, 100, 900), restart), viewAfter(writes(3, 9000, 9500), hears(writes(1, 100, 900), restart, writes(3, 9000, 9500)))} {
+			if got, _ := v.judge(&token.Part{Incarnation: token.IncarnationOf(1), Position: wal.Position{Timeline: 1, LSN: c.read}}, arrival); got != c.want {
+				t.Errorf("%s: fate %d, want %d", name, got, c.want)
+			}
+		}
+	}
+}

@@ -33,3 +33,15 @@ func (s Seam) Exact() Seam { return SeamAt(s.Replayed) }
 func (s Seam) Min(other Seam) Seam {
 	return Seam{min(s.Replayed, other.Replayed), min(s.Resumed, other.Resumed)}
 }
+
+// CheckpointEnd returns where the record of a checkpoint ends that begins at a position.
+func CheckpointEnd(at, segment LSN) LSN {
+	const recordBytes, pageHeaderBytes, segmentHeaderBytes = 120, 24, 40
+	switch {
+	case at%segment+recordBytes > segment:
+		return at + recordBytes + segmentHeaderBytes
+	case at%Page+recordBytes > Page:
+		return at + recordBytes + pageHeaderBytes
+	}
+	return at + recordBytes
+}
