@@ -119,7 +119,7 @@ BEGIN
     RETURN;
   END IF;
   -- pg_restore --clean --table does not attach the partition again.
-  PERFORM freshet.note_restore() WHERE freshet.runs_a_dump() AND EXISTS (
+  PERFORM freshet.note_restore() WHERE freshet.runs_a_dump() AND current_query() ~ 'DROP TABLE [^;]+[.][^;]+;[[:space:]]*$' AND EXISTS (
     SELECT FROM pg_event_trigger_dropped_objects() WHERE object_type = 'publication relation' AND address_args = '{freshet_partitions}');
   cached := freshet.cached_relations();
   changed := ARRAY(SELECT DISTINCT root FROM pg_locks, coalesce(pg_partition_root(relation)::oid, relation) root

@@ -2,8 +2,10 @@ package setup_test
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -42,6 +44,7 @@ func TestANewPartitionUnderADumpsSettingsIsNoRestore(t *testing.T) {
 	t.Parallel()
 	m := startWithSchema(t, specOf(2), partitioned)
 	pgtest.Exec(t, m, "SET check_function_bodies = off; SET row_security = off; CREATE TABLE late (LIKE trips); ALTER TABLE ONLY trips ATTACH PARTITION late DEFAULT")
+	pgtest.Exec(t, m, "SET check_function_bodies = off; SET row_security = off; DROP TABLE late;")
 	expect(t, m, "SELECT freshet.table_restored() IS NULL", "true")
 }
 
@@ -53,4 +56,30 @@ func TestAPartitionsDumpWithNoCommentsIsNoted(t *testing.T) {
 	pgtest.Exec(t, m, "DROP TABLE early")
 	shardtest.Must(t, psql.Run())
 	expect(t, m, "SELECT freshet.table_restored() IS NULL", "false")
+}
+
+func TestATableThatIsMadeFromAnEditedDumpIsNoRestore(t *testing.T) {
+	t.Parallel()
+	eitherWay(t, tripsSQL, func(t *testing.T, m *pgshard.Member, end string) {
+		script := []byte("CREATE SCHEMA next;\n")
+		for line := range bytes.Lines(dump(t, m, "--schema-only", "--table=trips")) {
+			if !bytes.Contains(line, []byte("TRIGGER freshet_")) {
+				script = append(script, bytes.ReplaceAll(line, []byte("public."), []byte("next."))...)
+			}
+		}
+		restore(t, m, script)
+		pgtest.Exec(t, m, "DROP TABLE trips; ALTER TABLE next.trips SET SCHEMA public"+end)
+		expect(t, m, "SELECT freshet.table_restored() IS NULL", "true")
+	})
+}
+
+func TestAMigrationThatDropsAPartitionInADumpsWordsIsNoRestore(t *testing.T) {
+	t.Parallel()
+	m := startWithSchema(t, specOf(2), partitioned)
+	pgtest.Exec(t, m, "SET check_function_bodies = off; SET row_security = off; DROP TABLE public.early;")
+	var alarm error
+	if pgtest.Value[bool](t, m, "SELECT freshet.table_restored() IS NOT NULL") {
+		alarm = errors.New("every earlier token is lost")
+	}
+	knownbug.Expect(t, "V504", alarm)
 }

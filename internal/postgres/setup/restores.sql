@@ -52,8 +52,8 @@ $$;
 -- A restore may run no event trigger. So the comment of each primary key is a birthmark: this text, and then its table's oid. A dump carries
 -- that to a table with another oid. pg_upgrade keeps both, and CREATE TABLE ... LIKE copies neither. The text no longer fits
 -- if schema freshet was restored too, which nodes see for themselves, or if a migration has edited the dump to give a copy another name.
-CREATE OR REPLACE FUNCTION freshet.birthmark_start(part name) RETURNS text LANGUAGE sql STABLE
-  RETURN format('Freshet %s knows %s as ', to_regclass('freshet.shard')::oid, part);
+CREATE OR REPLACE FUNCTION freshet.birthmark_start(schema oid, part name) RETURNS text LANGUAGE sql STABLE
+  RETURN format('Freshet %s knows %s.%s as ', to_regclass('freshet.shard')::oid, (SELECT nspname FROM pg_namespace WHERE oid = schema), part);
 
 -- Notes a restore that the birthmarks of a table or its partitions show, and renews or removes them. It leaves a user's comment alone.
 CREATE OR REPLACE FUNCTION freshet.put_birthmarks(relation oid, wanted boolean) RETURNS void
@@ -62,7 +62,7 @@ DECLARE
   t record;
 BEGIN
   FOR t IN SELECT part::regclass, owner, conname, own, mark ^@ start AND mark <> own AS restored FROM freshet.tree(relation) part,
-      LATERAL (SELECT relowner::regrole, relnamespace, freshet.birthmark_start(relname) FROM pg_class WHERE oid = part OFFSET 0) AS class(owner, schema, start),
+      LATERAL (SELECT relowner::regrole, relnamespace, freshet.birthmark_start(relnamespace, relname) FROM pg_class WHERE oid = part OFFSET 0) AS class(owner, schema, start),
       LATERAL (SELECT conname, CASE WHEN wanted THEN concat(start, part) END, (SELECT description FROM pg_description WHERE (objoid, classoid) = (c.oid, c.tableoid))
         FROM pg_constraint c WHERE conrelid = part AND contype = 'p' OFFSET 0) AS key(conname, own, mark)
     WHERE CASE WHEN mark IS DISTINCT FROM own THEN (mark LIKE 'Freshet % knows % as %') IS NOT FALSE AND pg_has_role(owner, 'USAGE') AND has_schema_privilege(schema, 'USAGE') END
