@@ -6,6 +6,8 @@ The notes of [D208](D208.md) and [recorded tokens](../recorded-tokens.md) have s
 For tokens with no record the rule is now that a crash or a promotion may have been of such a copy. Past its last record, a run is kept only if some node heard its keepers from that run's last answer to the next one's first (`Watched`).
 `TestARestoreThatLooksLikeACrashIsReportedToAReader` was expected to fail, and passes. The cost is a needless `LOST` for those tokens after a crash or failover that no node watched, as in a power cut of nodes and database. That failed 2 of 400 seeds before the judge allowed it.
 
+A node that remembers nothing now gives `LOST`, so the flaws `hearsay` and `accounts` hide no loss. Their histories now show the needless alarm.
+
 Still open: nodes run throughout, and cannot reach the copy until it has crashed. They see a primary fall silent, and return recovered with more log. So they do after every crash under load, which must give no `LOST`.
 `TestACopyThatPassesATokenOutOfReachAndCrashesIsReported` is expected to fail. A scout could look for the last known commit in the WAL. That was not tried.
 

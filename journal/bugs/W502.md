@@ -16,4 +16,4 @@ A read at just that record's end counts as one at its start, if the next run beg
 One more field for each run, which def741c ignores.
 
 ## Test
-`TestAReadAtTheEndOfAShutdownsCheckpointIsKept` and `TestASessionThatMissedWhileItsPrimaryWasDownLosesNothing` fail without the fix.
+`TestAReadAtTheEndOfAShutdownsCheckpointIsKept` and `TestASessionThatMissedWhileItsPrimaryWasDownLosesNothing` fail without the fix. `TestReadersLoseNothingThroughRestartsUnderLoad` adds writers and many readers.

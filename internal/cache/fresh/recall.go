@@ -37,7 +37,7 @@ func (g *Lineage) Recalling() bool { return len(g.recalled) > 0 }
 // has answered since the account was read. Until then the account may be of a later one, which would seem cut short.
 // The shard has had its present heritage since a position.
 func (g *Lineage) Recall(badge keyspace.Badge, current protocol.Incarnation, since wal.LSN, answered bool) {
-	account := g.ownAccount(badge)
+	account := g.ownAccount(badge, current)
 	if account != nil && account.Booted != current.Booted && !answered {
 		return
 	}
@@ -65,15 +65,16 @@ func (g *Lineage) Recall(badge keyspace.Badge, current protocol.Incarnation, sin
 
 // ownAccount returns the account of the shard that has a badge, or nil.
 //
-// A restore to before the set-up loses the badge, so failing that it is the last account under the shard's number, unless that shard was removed.
-func (g *Lineage) ownAccount(badge keyspace.Badge) *protocol.Remains {
+// A restore to before the set-up loses the badge, so failing that it is the last account under the shard's number. But not if that
+// shard was removed, or was on other servers while the current run was already there. The URL may then have led to another store, which lives on.
+func (g *Lineage) ownAccount(badge keyspace.Badge, current protocol.Incarnation) *protocol.Remains {
 	for i, r := range g.recalled {
 		if r.Badge == badge && (badge != 0 || r.History.System == g.history.System) {
 			return &g.recalled[i]
 		}
 	}
 	last := slices.MaxFunc(g.recalled, func(a, b protocol.Remains) int { return cmp.Compare(a.Recorded, b.Recorded) })
-	if last.Removed || last.Emptied {
+	if last.Removed || last.Emptied || current.Booted <= last.Recorded && !last.History.System.SameServers(g.history.System) {
 		return nil
 	}
 	return &last

@@ -1,8 +1,10 @@
 package fresh
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/token"
@@ -48,7 +50,7 @@ func TestANodeThatStartsJudgesByTheAccount(t *testing.T) {
 		"after an upgrade":                   {oldBadge, upgraded, protocol.Incarnation{Booted: thirdRun, Resumed: 64 << 20}, lost, foreign},
 		"after a restore to before a set-up": {newBadge, original, protocol.Incarnation{Booted: thirdRun, Resumed: 150}, lost, lost},
 		"by a clock that is behind":          {newBadge, original, protocol.Incarnation{Booted: firstRun + 1, Resumed: 150}, lost, lost},
-		"in a new database of the same run":  {newBadge, upgraded, protocol.Incarnation{Booted: secondRun, Resumed: 200, Held: 900}, lost, lost},
+		"in a new database of the same run":  {newBadge, wal.History{System: 1 + wal.SystemOf(0, 7), Timeline: 1}, protocol.Incarnation{Booted: secondRun, Resumed: 200, Held: 900}, lost, lost},
 	} {
 		v := starting(recorded(), c.badge, c.history, c.current)
 		if got := fateOf(v, firstRun, 400); got != doubtful {
@@ -121,4 +123,14 @@ func TestANodeThatStartsRemembersWhatTheRunAcknowledgedWithNoQuorum(t *testing.T
 	if g.Fork(promoted); g.runs[0].outlives(promoted) {
 		t.Error("the failover is excused as a quorum's")
 	}
+}
+
+func TestADatabaseOnOtherServersThatWereAlreadyRunningEndsTheAccountsTokens(t *testing.T) {
+	current := protocol.Incarnation{Booted: firstRun + 1, Resumed: 150}
+	v := starting(recorded(), newBadge, wal.History{System: 2, Timeline: 1}, current)
+	var broken error
+	if v.Lineage.Recall(newBadge, current, 0, true); fateOf(v, secondRun, 400) == alien {
+		broken = errors.New("the write passes for another store's")
+	}
+	knownbug.Expect(t, "H510", broken)
 }

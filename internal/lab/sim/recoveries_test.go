@@ -35,7 +35,7 @@ var recoveries = []history{
 		w.recover(w.store.Shards[0], false)
 		w.pass(4 * second)
 	}}},
-	{rule: flaw.Hearsay, breaks: ownWrites, Scenario: Scenario{"a node starts after a restore and a restart", writing(pgmodel.Solo, pgmodel.Async), func(w *World) {
+	{rule: flaw.Incarnation, breaks: ownWrites, Scenario: Scenario{"a node starts after a restore and a restart", writing(pgmodel.Solo, pgmodel.Async), func(w *World) {
 		w.noAccounts = true
 		w.hideARestore(func() {
 			w.crashMember(w.store.Shards[0].Primary, 10*ms)
@@ -45,7 +45,7 @@ var recoveries = []history{
 			}
 		})
 	}}},
-	{rule: flaw.Accounts, breaks: ownWrites, Scenario: Scenario{"all nodes and the primary restart after a restore", writing(pgmodel.Solo, pgmodel.Async), func(w *World) {
+	{rule: flaw.Incarnation, breaks: ownWrites, Scenario: Scenario{"all nodes and the primary restart after a restore", writing(pgmodel.Solo, pgmodel.Async), func(w *World) {
 		w.hideARestore(func() {
 			w.pass(3 * second)
 			for _, n := range w.nodes {
@@ -54,6 +54,35 @@ var recoveries = []history{
 			w.crashMember(w.store.Shards[0].Primary, 10*ms)
 		})
 	}}},
+	{rule: flaw.Hearsay, breaks: ownWrites, Scenario: Scenario{"nodes restart in turn after a crash", writing(pgmodel.Async), func(w *World) {
+		w.noAccounts = true
+		w.watchACrash(func() {
+			for _, n := range w.nodes {
+				w.killNode(n, 10*ms)
+				w.pass(4 * second)
+			}
+		})
+	}}},
+	{rule: flaw.Accounts, breaks: ownWrites, Scenario: Scenario{"all nodes restart after a crash", writing(pgmodel.Async), func(w *World) {
+		w.watchACrash(func() { w.killNodes(500 * ms) })
+	}}},
+}
+
+// watchACrash has the sessions return only after some restarts of nodes. Only what those knew tells the crash from a restore.
+func (w *World) watchACrash(restart func()) {
+	primary := w.store.Shards[0].Primary
+	w.checker.NoNeedlessAlarms, w.setup.Writes = true, 0
+	w.pass(100 * ms)
+	primary.Write(w.store.Keys[:2], func(pgmodel.Receipt) {})
+	primary.WriteElsewhere() // so that no token records that write
+	w.pass(300 * ms)
+	w.quiet = true
+	w.pass(100 * ms)
+	w.crashMember(primary, 10*ms)
+	w.pass(4 * second)
+	restart()
+	w.pass(3 * second)
+	w.resumeSessions()
 }
 
 // hideARestore has the log grow back after a restore, and the sessions return only after some restarts.
@@ -69,6 +98,10 @@ func (w *World) hideARestore(restart func()) {
 	}
 	restart()
 	w.pass(1500 * ms)
+	w.resumeSessions()
+}
+
+func (w *World) resumeSessions() {
 	w.quiet = false
 	for _, c := range w.clients {
 		c.think()
