@@ -11,6 +11,7 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/node/admin"
 	"github.com/freshet/freshet/internal/postgres/setup"
 )
 
@@ -24,7 +25,7 @@ func TestSetUpFormat4IsUpgradedAndBroughtBackWithNoRefusal(t *testing.T) {
 	check(t, err)
 	c := newTier(t)
 	for shard := range 2 {
-		s := c.addShard(layout{store: pgtest.Options{Replicas: 1}, schema: fmt.Sprint(tripsSchema, "DELETE FROM trips WHERE id % 2 <> ", shard)})
+		s := c.addShard(layout{watched: true, store: pgtest.Options{Replicas: 1}, schema: fmt.Sprint(tripsSchema, "DELETE FROM trips WHERE id % 2 <> ", shard)})
 		s.exec(strings.Replace(string(script), `"shard": 0`, fmt.Sprint(`"shard": `, shard), 1))
 	}
 	c.tables, c.settings, c.program = "trips", fourBuckets, format4Release
@@ -35,12 +36,33 @@ func TestSetUpFormat4IsUpgradedAndBroughtBackWithNoRefusal(t *testing.T) {
 	t.Cleanup(c.client.Close)
 	traffic := c.startLoad(func(id int) string { return c.shards[id%2].Primary().DSN })
 	refusedBefore := traffic.refusedReads.Load()
+	// Nobody reads or writes these again.
+	var quiet []string
+	for id := 200; id < 1000; id++ {
+		quiet = append(quiet, tripKey(id))
+	}
+	c.warm(quiet...)
+	originReads := func() int { return c.shards[0].originReads() + c.shards[1].originReads() }
+	readBefore := originReads()
+	check(t, complain(readBefore >= len(quiet), "only %d reads were counted", readBefore))
+	staysWarm := func() {
+		t.Helper()
+		traffic.flows()
+		for _, key := range quiet {
+			c.kept(key)
+		}
+		drops := c.total(func(s admin.Status) uint64 { return s.Shards[0].Resets + s.Shards[1].Resets })
+		read := originReads() - readBefore
+		// The load's own keys and the spot checks may be read.
+		check(t, complain(drops == 0 && read < len(quiet)/2, "entries were dropped %d times, and %d rows were read", drops, read))
+		readBefore += read
+	}
 	roll := func(program string) {
 		for _, n := range c.nodes {
 			check(t, complain(n.Stop(syscall.SIGTERM, patience), "%s did not stop", n.name))
 			n.Process = c.spawn(n.name, exec.Command(program, "node", "--config", n.file))
 			eventually(t, n.ready)
-			traffic.flows()
+			staysWarm()
 		}
 	}
 
@@ -53,7 +75,7 @@ func TestSetUpFormat4IsUpgradedAndBroughtBackWithNoRefusal(t *testing.T) {
 	eventually(t, func() error {
 		return complain(!strings.Contains(c.command("status"), setup.OldProblem), "status still asks for the set-up")
 	})
-	traffic.flows()
+	staysWarm()
 	c.reads(c.resume(token).Get, "trips:101", tripRow(101, 1))
 
 	token = c.tokenOf(c.shards[1].Primary(), 101, 2)
