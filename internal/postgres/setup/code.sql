@@ -24,6 +24,7 @@ BEGIN
     SELECT class, id, tree, p.oid::regproc AS function FROM (
       SELECT 'pg_class'::regclass::oid, indexrelid, indrelid, concat(indexprs, indpred) FROM pg_index WHERE indrelid = relation
       UNION ALL SELECT 'pg_class'::regclass::oid, indexrelid, indrelid, concat(indexprs, indpred) FROM pg_index WHERE pg_partition_root(relation) IS NOT NULL
+      UNION ALL SELECT 'pg_class'::regclass::oid, partrelid, relation, partexprs::text FROM pg_partitioned_table WHERE partexprs IS NOT NULL AND pg_partition_root(partrelid) = pg_partition_root(relation)
       UNION ALL SELECT tableoid, oid, stxrelid, stxexprs::text FROM pg_statistic_ext) AS found(class, id, part, tree),
       regexp_matches(tree, 'funcid ([0-9]+)', 'g') called JOIN pg_proc p ON p.oid = called[1]::oid JOIN pg_language l ON l.oid = prolang
     WHERE tree <> '' AND CASE WHEN proname = 'satisfies_hash_partition'
@@ -82,7 +83,9 @@ BEGIN
   SELECT class, id, owner::regrole, user_class, user_id INTO hazard FROM uses, LATERAL (SELECT CASE user_class
     WHEN 'pg_class'::regclass THEN coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = user_id), user_id)
     WHEN 'pg_statistic_ext'::regclass THEN (SELECT stxrelid FROM pg_statistic_ext WHERE oid = user_id) END OFFSET 0) AS used(part)
-  WHERE part = relation OR relation IN (SELECT pg_partition_ancestors(part)) LIMIT 1;
+  WHERE part = relation OR relation IN (SELECT pg_partition_ancestors(part))
+    -- A partition's bounds are made of its ancestors' keys.
+    OR user_class = 'pg_class'::regclass AND user_id IN (SELECT pg_partition_ancestors(relation)) LIMIT 1;
   IF FOUND THEN
     RAISE '%', (SELECT format('%s uses %s %s, with which role %s could run code as whoever reads %s; do without it, or have an administrator check it and run ALTER %s %3$s OWNER TO %7$s',
       pg_describe_object(hazard.user_class, hazard.user_id, 0), type, identity, hazard.owner, relation, upper(type), trusted) FROM pg_identify_object(hazard.class, hazard.id, 0))

@@ -80,6 +80,7 @@ BEGIN
     PERFORM freshet.vet_creation(TG_TAG);
     RETURN;
   END IF;
+  PERFORM freshet.vet(freshet.cached_below()) WHERE TG_TAG = 'ALTER TABLE';
   GET DIAGNOSTICS context = PG_CONTEXT;
   changed := freshet.made_way(context) || freshet.commanded(TG_TAG);
   IF changed <> '{}' THEN -- An application may make and drop a temporary table for each job.
@@ -87,7 +88,7 @@ BEGIN
   END IF;
   IF changed <> '{}' THEN
     PERFORM freshet.await_admission() WHERE TG_TAG <> 'ALTER PUBLICATION';
-    PERFORM freshet.await_readers(changed) WHERE TG_TAG = 'ALTER SCHEMA';
+    PERFORM freshet.vet_schema(changed) WHERE TG_TAG = 'ALTER SCHEMA';
     PERFORM freshet.follow_restore(TG_TAG, changed);
     PERFORM freshet.publish(changed);
     PERFORM freshet.vet(changed);
@@ -137,7 +138,7 @@ BEGIN
       ('freshet', 'ddl_command_end', 'follow_ddl', '{ALTER TABLE, ALTER FOREIGN TABLE, ALTER INDEX, ALTER VIEW, ALTER MATERIALIZED VIEW, ALTER SCHEMA, ALTER TYPE,
         ALTER PUBLICATION, ALTER TRIGGER, CREATE TABLE, CREATE TABLE AS, SELECT INTO, CREATE FOREIGN TABLE, CREATE SCHEMA, CREATE TRIGGER,
         COMMENT, CREATE CAST, CREATE INDEX, CREATE STATISTICS}'::text[]),
-      ('freshet_lift', 'ddl_command_start', 'lift_triggers', '{ALTER TABLE, ALTER PUBLICATION, CREATE INDEX, CREATE TRIGGER, DROP INDEX}'),
+      ('freshet_lift', 'ddl_command_start', 'lift_triggers', '{ALTER TABLE, ALTER PUBLICATION, ALTER SCHEMA, CREATE INDEX, CREATE TRIGGER, DROP INDEX}'),
       ('freshet_drop', 'sql_drop', 'follow_drop', NULL)) AS v(name, event, function, tags)
     WHERE NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = name AND evttags IS NOT DISTINCT FROM tags)
   LOOP

@@ -242,6 +242,9 @@ DECLARE
 BEGIN
   IF NOT freshet.is_followed() THEN
     RETURN;
+  ELSIF tag = 'ALTER SCHEMA' THEN
+    PERFORM freshet.note_schemas();
+    RETURN;
   ELSIF tag = 'CREATE INDEX' THEN
     PERFORM freshet.expect_index();
     RETURN;

@@ -30,19 +30,20 @@ EXCEPTION WHEN invalid_parameter_value THEN
 END
 $$;
 
+DROP FUNCTION IF EXISTS freshet.vet_newcomers(regclass), freshet.await_readers, freshet.given_code;
+
 -- Sees that nothing was added unseen to what this transaction has attached to a cached table, or given its name. Otherwise:
 --  1. Another transaction makes an index on a partition of a table that is not cached.
 --  2. This one renames that table, finds no such index, and commits.
 --  3. The other commits.
-CREATE OR REPLACE FUNCTION freshet.vet_newcomers(cached regclass) RETURNS void
+CREATE OR REPLACE FUNCTION freshet.vet_newcomers(cached regclass, whole boolean) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
   newcomer regclass;
 BEGIN
   FOR newcomer IN
     WITH top(relation) AS (
-      SELECT c.oid FROM pg_class c JOIN pg_type t ON t.oid = reltype JOIN pg_namespace n ON n.oid = relnamespace
-      WHERE c.oid = cached AND (freshet.is_own(t.xmin) OR freshet.is_own(n.xmin))
+      SELECT c.oid FROM pg_class c JOIN pg_type t ON t.oid = reltype WHERE c.oid = cached AND (whole OR freshet.is_own(t.xmin))
       UNION ALL
       SELECT inhrelid FROM pg_inherits
       WHERE CASE WHEN age(xmin) <= age(pg_current_xact_id()::xid) THEN freshet.is_own(xmin) AND cached IN (SELECT pg_partition_ancestors(inhrelid)) END)
@@ -78,7 +79,7 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.require_present_code(cached regclass, types oid[]) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
-  parts oid[] := ARRAY(SELECT cached::oid UNION SELECT relid FROM pg_partition_tree(cached));
+  parts oid[] := ARRAY(SELECT cached::oid UNION SELECT relid FROM pg_partition_tree(cached) UNION SELECT pg_partition_ancestors(cached));
 BEGIN
   IF EXISTS (SELECT unnest(parts) EXCEPT SELECT oid FROM pg_class WHERE oid = ANY (parts))
     OR EXISTS (SELECT FROM (
@@ -104,7 +105,7 @@ DECLARE
   types  oid[];
 BEGIN
   FOR cached IN SELECT c FROM unnest(freshet.cached_relations()) c WHERE c = ANY (relations) LOOP
-    PERFORM freshet.vet_newcomers(cached);
+    PERFORM freshet.vet_newcomers(cached, false);
     types := ARRAY(SELECT DISTINCT t.oid FROM pg_attribute, freshet.base_types(atttypid) t
       WHERE attrelid = cached AND atttypid >= 16384 AND freshet.is_outsider(typowner, freshet.cache_role()));
     IF types <> '{}' THEN
@@ -118,14 +119,29 @@ BEGIN
 END
 $$;
 
--- A move has locked its tables, but names them again to read them. The rename of a schema takes no lock, and could put
+-- The cached tables that are partitions of one that the present command has altered, whatever the snapshot.
+CREATE OR REPLACE FUNCTION freshet.cached_below() RETURNS oid[]
+LANGUAGE sql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+  SELECT ARRAY(SELECT cached FROM unnest(freshet.cached_relations()) cached, pg_partition_ancestors(cached) above
+    WHERE above <> cached AND above IN (SELECT objid FROM pg_event_trigger_ddl_commands()))
+$$;
+
+-- What precedes ALTER SCHEMA, whose tag does not tell a rename from a new owner. None of the session's code runs between the two triggers.
+CREATE OR REPLACE FUNCTION freshet.note_schemas() RETURNS text
+LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+  SELECT set_config('freshet.schemas', jsonb_object_agg(oid, oid::regnamespace)::text, true) FROM pg_namespace
+$$;
+
+-- What follows it. A move has locked its tables, but names them again to read them. The rename of a schema takes no lock, and could put
 -- a view in a table's place meanwhile, or a table whose key has a type with casts.
-CREATE OR REPLACE FUNCTION freshet.await_readers(relations oid[]) RETURNS void
+CREATE OR REPLACE FUNCTION freshet.vet_schema(relations oid[]) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM freshet.run(format('LOCK ONLY %s', c.oid::regclass))
   FROM pg_event_trigger_ddl_commands() JOIN pg_namespace n ON n.oid = objid JOIN pg_class c ON relnamespace = n.oid
-  WHERE c.oid = ANY (relations) AND relkind IN ('r', 'p') AND freshet.is_outsider(nspowner, freshet.cache_role());
+  WHERE c.oid = ANY (relations) AND relkind IN ('r', 'p') AND freshet.is_outsider(nspowner, freshet.cache_role())
+    AND n.oid::regnamespace::text IS DISTINCT FROM nullif(current_setting('freshet.schemas', true), '')::jsonb->>n.oid::text;
+  PERFORM freshet.vet_newcomers(c.oid, true) FROM pg_event_trigger_ddl_commands() JOIN pg_class c ON relnamespace = objid WHERE c.oid = ANY (freshet.cached_relations());
 END
 $$;
 
@@ -198,8 +214,6 @@ BEGIN
     WHEN 'pg_statistic_ext'::regclass THEN (SELECT stxrelid FROM pg_statistic_ext WHERE oid = objid) END FROM pg_event_trigger_ddl_commands())));
 END
 $$;
-
-DROP FUNCTION IF EXISTS freshet.given_code;
 
 -- Nodes make the check once the set-up has given it to them. So an upgrade stops here rather than end the reads of a table.
 DO $$

@@ -103,3 +103,25 @@ func TestAnOwnerWhomNothingVetsMustBeTrustedByTheReader(t *testing.T) {
 	pgtest.Exec(t, m, "DROP EVENT TRIGGER freshet_lift;"+read("freshet"))
 	expectError(t, m, "ALTER DATABASE postgres OWNER TO landlord;"+read("freshet"), "role landlord owns schema public")
 }
+
+func TestNoCachedTableGetsAnAncestorWhoseKeyHasCode(t *testing.T) {
+	t.Parallel()
+	m := startWithSchema(t, noTriggers(), ownersCode+partitioned+`; CREATE TABLE top (LIKE trips) PARTITION BY RANGE ((id + note()));
+		CREATE TABLE middle (LIKE trips) PARTITION BY RANGE (id)`)
+	expectError(t, m, asOwner+"ALTER TABLE top ATTACH PARTITION trips DEFAULT", couldRunCode)
+	old := pgtest.Connect(t, m.DSN)
+	run(t, old, withOldSnapshot+asOwner)
+	pgtest.Exec(t, m, asOwner+"ALTER TABLE middle ATTACH PARTITION trips DEFAULT")
+	expectState(t, old, "ALTER TABLE top ATTACH PARTITION middle DEFAULT", "42501")
+}
+
+func TestASchemasOwnerAndGrantsChangeBesideOtherWork(t *testing.T) {
+	t.Parallel()
+	m := startWithSchema(t, specOf(1), ownersCode+partitioned)
+	other := pgtest.Connect(t, m.DSN)
+	run(t, other, "BEGIN; INSERT INTO trips VALUES (1)")
+	pgtest.Exec(t, m, "SET lock_timeout = '5s'; ALTER SCHEMA public OWNER TO app")
+	run(t, other, "COMMIT;"+withOldSnapshot)
+	pgtest.Exec(t, m, "INSERT INTO trips VALUES (2)")
+	run(t, other, "GRANT USAGE ON SCHEMA public TO freshet; ALTER TABLE trips ADD fare int; COMMIT")
+}
