@@ -59,8 +59,8 @@ WITH RECURSIVE
         (SELECT xmin FROM pg_proc WHERE proname = concat('unlisted_', r.oid)::name AND pronamespace = to_regnamespace('freshet') LIMIT 1)) AS listing
       WHERE r.partition AND {{listing}} OFFSET 0) l ON true
     LEFT JOIN LATERAL ( -- See freshet.birthmark_start.
-      SELECT CASE WHEN split_part(description, ' ', -1) <> r.oid::text THEN description ^@ format('Freshet %s knows %s.%s as ',
-        (SELECT oid FROM pg_class WHERE relname = 'shard' AND relnamespace = to_regnamespace('freshet')), (SELECT nspname FROM pg_namespace WHERE oid = r.schema), r.name) END AS restored
+      SELECT CASE WHEN split_part(description, ' ', -1) <> r.oid::text THEN description ^@ format('Freshet %s knows %s.%s as %s ',
+        (SELECT oid FROM pg_class WHERE relname = 'shard' AND relnamespace = to_regnamespace('freshet')), (SELECT nspname FROM pg_namespace WHERE oid = r.schema), r.name, to_hex(hashname(r.name))) END AS restored
       FROM pg_description WHERE objoid = r.key_oid AND classoid = 'pg_constraint'::regclass AND {{listing}} OFFSET 0) b ON true,
     LATERAL (SELECT r.*, l.*, b.*) f
     UNION ALL

@@ -83,3 +83,13 @@ func TestAMigrationThatDropsAPartitionInADumpsWordsIsNoRestore(t *testing.T) {
 	}
 	knownbug.Expect(t, "V504", alarm)
 }
+
+func TestAPartitionThatIsMadeFromItsSiblingsDumpIsNoRestore(t *testing.T) {
+	t.Parallel()
+	eitherWay(t, partitioned, func(t *testing.T, m *pgshard.Member, end string) {
+		pgtest.Exec(t, m, `CREATE TABLE late PARTITION OF trips DEFAULT; DO $$ BEGIN
+			EXECUTE format('COMMENT ON CONSTRAINT late_pkey ON late IS %L', replace(obj_description(oid, 'pg_constraint'), 'early', 'late'))
+			FROM pg_constraint WHERE conname = 'early_pkey'; END $$`+end)
+		expect(t, m, "SELECT freshet.table_restored() IS NULL", "true")
+	})
+}

@@ -52,8 +52,9 @@ $$;
 -- A restore may run no event trigger. So the comment of each primary key is a birthmark: this text, and then its table's oid. A dump carries
 -- that to a table with another oid. pg_upgrade keeps both, and CREATE TABLE ... LIKE copies neither. The text no longer fits
 -- if schema freshet was restored too, which nodes see for themselves, or if a migration has edited the dump to give a copy another name.
+-- The name's hash is for an edit that also reaches this text.
 CREATE OR REPLACE FUNCTION freshet.birthmark_start(schema oid, part name) RETURNS text LANGUAGE sql STABLE
-  RETURN format('Freshet %s knows %s.%s as ', to_regclass('freshet.shard')::oid, (SELECT nspname FROM pg_namespace WHERE oid = schema), part);
+  RETURN format('Freshet %s knows %s.%s as %s ', to_regclass('freshet.shard')::oid, (SELECT nspname FROM pg_namespace WHERE oid = schema), part, to_hex(hashname(part)));
 
 -- Notes a restore that the birthmarks of a table or its partitions show, and renews or removes them. It leaves a user's comment alone.
 CREATE OR REPLACE FUNCTION freshet.put_birthmarks(relation oid, wanted boolean) RETURNS void
