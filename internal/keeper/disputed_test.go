@@ -1,9 +1,12 @@
 package keeper
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/origin"
 )
 
@@ -24,4 +27,17 @@ func TestProofsGoOnBesideADeposedPrimarysWritesOnlyWhileItsKeysAreKnown(t *testi
 			s.passProving(t, false)
 		})
 	}
+}
+
+func TestNewProofsCoverAWokenPrimarysKeysAsSoonAsItHasStopped(t *testing.T) {
+	s := newSealed(t, config.AcksPrimary)
+	s.failOver(t)
+	s.silent[a], s.samples[a].UnwrittenSince, s.samples[a].Dispute = false, 100, &origin.Dispute{Keys: []string{"t:1"}}
+	s.passProving(t, true)
+	s.silent[a] = true
+	var broken error
+	if s.pass(time.Second); s.ledger.Disputed().Has("t:1") {
+		broken = errors.New("the key is still refused")
+	}
+	knownbug.Expect(t, "woken-primary", broken)
 }

@@ -71,7 +71,9 @@ func TestANewKeeperTellsAFailoverToALateReplicaFromASideCopy(t *testing.T) {
 }
 
 func TestASideCopyIsNotNamedBecauseThePrimaryWasRestoredToBeforeItsFork(t *testing.T) {
-	for name, inSight := range map[string]bool{"in sight": true, "out of sight": false} {
+	for name, test := range map[string]struct{ inSight, restarts bool }{
+		"in sight": {true, true}, "out of sight": {false, false}, "out of sight, and restarted": {false, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSealed(t, config.AcksPrimary)
 			s.silent[b], s.silent[c] = true, true
@@ -82,12 +84,12 @@ func TestASideCopyIsNotNamedBecauseThePrimaryWasRestoredToBeforeItsFork(t *testi
 			s.elapse(5 * time.Second)
 			s.commit(a, 50)
 			s.restartKeeper()
-			s.silent[b] = !inSight
+			s.silent[b] = !test.inSight
 			s.elapse(3 * time.Second)
 			s.silent[a] = true
 			s.elapse(time.Second)
-			if inSight {
-				s.samples[b].Promotion = origin.Promotion{By: s.samples[b].Clock, Vague: true} // as after a restart
+			if test.restarts {
+				s.samples[b].Promotion = origin.Promotion{By: s.samples[b].Clock, Vague: true}
 			}
 			s.restartKeeper()
 			s.silent[b] = false

@@ -65,7 +65,7 @@ func (p Primary) Equal(other Primary) bool {
 
 // Sighting dates an answer of the primary, for a keeper that has another clock.
 type Sighting struct {
-	// Held is where the primary's log ended, or Never if a member had already forked past that. It is zero only in the zero Sighting.
+	// Held is where the primary's log ended. It is zero only in the zero Sighting.
 	Held wal.LSN `json:"held"`
 	// Clocks has what each server's own clock showed then.
 	Clocks map[string]origin.ServerTime `json:"clocks,omitempty"`

@@ -1,4 +1,4 @@
-# woken-primary: A woken primary's earlier writes stop its shard
+# woken-primary: A woken primary's earlier writes stop its shard (open for their keys)
 
 ## Found by
 `freshet bench tramline-zone.yaml --zones 3 --nodes 6 --apps 6 --shards 3 --async`, three alternating runs of each commit on an idle machine of 32 cores. No run had a violation, and every run failed a limit.
@@ -34,6 +34,16 @@ A reading of the result found that an audit which could not start, on an unchang
 While any key is refused, the shard's hits take the slower path, and local readers ask their node. That was not measured. The first audit reads its log twice.
 An operator who goes back to the old primary with no command is now stopped by its first write after a keeper's audit, and no longer by one before it. Until then the other keys have the new primary's rows, as they always had beside an old primary with no write.
 
+## What is left
+The refusals of those keys alone can exceed the bench's limit. These are three alternating runs of each commit on an idle machine, with no violation:
+
+| Commit | Verdicts | Refused in the second fault | Its `lost_s` | Absorbed |
+| --- | --- | --- | --- | --- |
+| 354abfa6 | Passed once. Twice one key was refused in the first 10 s. | 1.82%, 3.39%, 1.61% | 0.631, 1.152, 0.573 | 98.07%, 97.67%, 98.16% |
+| 9fd8f980 | Passed twice. Once 0.136% were refused from 60 to 90 s: 3,817 reads of such keys. | 1.72%, 1.76%, 1.72% | 0.615, 0.615, 0.595 | 98.14%, 98.13%, 98.14% |
+
+To serve them would hide a write that a server in plain sight has acknowledged. The 4 s could be cut, by sending each key with its age. That was not tried.
+
 ## Test
-`TestAWokenPrimaryStopsOnlyTheKeysOfItsEarlierWrites` was expected to fail. `TestAFirstAuditNamesEveryWrittenKeyOrFails` has the limits.
+`TestAWokenPrimaryStopsOnlyTheKeysOfItsEarlierWrites` failed before. `TestNewProofsCoverAWokenPrimarysKeysAsSoonAsItHasStopped` is expected to fail. `TestAFirstAuditNamesEveryWrittenKeyOrFails` has the limits.
 The simulator now models audits, and has `TestAWokenPrimaryStopsTheKeyOfItsLostWriteAndNoOther`.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
-	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
@@ -72,9 +71,6 @@ const promptAnswer = 250 * time.Millisecond
 func (n namer) lastAnswer(primary *Member) protocol.Sighting {
 	seen := protocol.Sighting{Held: primary.Held, Clocks: map[string]origin.ServerTime{}}
 	for i, server := range n.servers {
-		if history := n.members[i].History; history.Descends(primary.History) && history.Shared(primary.History) >= primary.Held {
-			seen.Held = wal.Never
-		}
 		if r := n.members[i].reading; r.asked != 0 {
 			seen.Clocks[server] = r.shown + origin.ServerTime(primary.Sent.Sub(r.asked).Microseconds())
 		}
@@ -83,8 +79,8 @@ func (n namer) lastAnswer(primary *Member) protocol.Sighting {
 }
 
 // promotedSinceLastSeen reports whether a member's fork, or else the date of its promotion, comes after the record's
-// sighting of a primary that no longer answers as one. A primary that has been restored can be behind an old fork, so the date must not gainsay that.
-func (l *Leadership) promotedSinceLastSeen(i int, dated bool) bool {
+// sighting of a primary that no longer answers as one. A primary that has been restored can be behind an old fork, so the date, which has to be exact, must not gainsay that.
+func (l *Leadership) promotedSinceLastSeen(i int) bool {
 	r, m := &l.record, &l.members[i]
 	if r.LastSeen.Held == 0 || !m.History.Descends(r.History) || l.namedMayLead() {
 		return false
@@ -95,7 +91,7 @@ func (l *Leadership) promotedSinceLastSeen(i int, dated bool) bool {
 		// Two servers' clocks may differ, so they can only speak against it.
 		return forksLater && time.Duration(r.LastSeen.Clocks[r.Server]-m.Promotion.By)*time.Microsecond <= failoverOverlap
 	}
-	return forksLater && seenAt.Sub(promotedAt) <= failoverOverlap || dated && promotedAt >= seenAt
+	return forksLater && seenAt.Sub(promotedAt) <= failoverOverlap || promotedAt >= seenAt
 }
 
 func (l *Leadership) namedMayLead() bool {

@@ -151,7 +151,8 @@ func (l *Leadership) outlived(i int) bool {
 	// Only the last promotion has a date. It may have left the named one by an earlier one, or by being started as a primary.
 	undated := m.leads(r.History) || !r.passesThrough(promotedFrom(m.History))
 	mayBeOld := undated || m.tenure.vague || m.tenure.age > failoverOverlap && !l.turn.explains(m.tenure)
-	return seen || mayBeOld && !slices.Contains(r.Successors, l.servers[i]) && !l.promotedSinceLastSeen(i, !undated && !m.tenure.vague)
+	afterPrimary := !undated && !m.tenure.vague && l.promotedSinceLastSeen(i)
+	return seen || mayBeOld && !slices.Contains(r.Successors, l.servers[i]) && !afterPrimary
 }
 
 // passesThrough reports whether a history is the record's or a forerunner of it. With no record, any may be.
