@@ -18,3 +18,8 @@ Readers' positions now [lie in their run's own log](D208.md), which moved all th
 | --- | --- | --- |
 | 20004056, changing copies | 22c9e13c | The named primary is out of reach, and keepers take its twin for the present run. A recorded token is judged by the twin's notes. It resembles 19100247. **Fixed:** beside a twin only a proof confirms a loss. `TestBesideATwinOnlyAProofConfirmsALoss` fails without that. |
 | 20003717, endurance with look-ups | eb301005 | The model gave a token inside a record that a crash then tore. `freshet.token` gives none there. |
+| 20005881, random with look-ups | 93b6488b | The test of whether nodes had watched went by the order of the runs' list, which servers' clocks decide. **Fixed:** it goes by position. `TestAnOlderRunThatNoNodeWatchedCastsNoDoubtOnALaterOne` fails without that. |
+| 20005483, drops with look-ups | b4b6e22a | The replicas followed a restarted primary for under a millisecond, between two probes. That log passed for the last of the run before. |
+| 20005581, scouts with look-ups | b4b6e22a | A reader's position is in the log of a run that no node knew. Not traced further. |
+| 20005745, 20006589, 20006910 | 93b6488b, 49fdf61d, fd26817b | The answering node had a run down as unwatched, and the judge did not. Not traced further. |
+| 20006190, random with look-ups | eceff9bf | A reader's position is in the log of the run after the one that it names. Not traced. |

@@ -100,18 +100,11 @@ func (g *Lineage) missed(recovery origin.Recovery) bool {
 
 // watched reports whether some node saw each run give way to the next, from one note to another.
 func (g *Lineage) watched(note, next origin.Note) bool {
-	from := slices.IndexFunc(g.runs, func(r run) bool { return r.Booted == note.Booted })
-	if from < 0 {
-		return false
+	missed := func(r run) bool {
+		between := r.Booted == note.Booted || note.Began <= r.Start.Replayed && r.Start.Replayed <= min(next.Began, r.shared)
+		return between && r.Booted != next.Booted && r.name != g.Current && !r.Watched
 	}
-	for _, r := range g.runs[from:] {
-		if r.Booted == next.Booted || r.Start.Replayed > next.Began {
-			break
-		} else if !r.Watched {
-			return false
-		}
-	}
-	return true
+	return slices.ContainsFunc(g.runs, func(r run) bool { return r.Booted == note.Booted }) && !slices.ContainsFunc(g.runs, missed)
 }
 
 // notedFloor returns where a run's surviving writes begin. A dump has replaced those before.

@@ -102,3 +102,22 @@ func TestAReadAtTheEndOfAShutdownsCheckpointIsKept(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOlderRunThatNoNodeWatchedCastsNoDoubtOnALaterOne(t *testing.T) {
+	// Their servers' clocks put run 9 last.
+	failover := begins(forkAt(1000), protocol.Incarnation{Booted: 3}, 1100)
+	v := viewAfter(writes(2, 500, 900), watches, failover, hears(writes(9, 100, 400), failover),
+		heeds(origin.Note{Booted: 2, Began: 500}, origin.Note{Booted: 3, Began: 1000, Recovered: true}))
+	if got := v.fateOfWrite(2, 1, 800); got != familiar {
+		t.Errorf("fate %d", got)
+	}
+}
+
+func TestAWritersTokenFromARunWithNoNoteOutlastsARestart(t *testing.T) {
+	v := viewAfter(writes(2, 1000, 1100), watches, writes(3, 5000, 5100), noted(origin.Note{Booted: 1}))
+	var broken error
+	if v.reportsWrite(2, 4000) == nil {
+		broken = errors.New("a write to an uncached table is lost")
+	}
+	knownbug.Expect(t, "W504", broken)
+}

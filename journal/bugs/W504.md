@@ -1,0 +1,16 @@
+# W504: A token from a run with no cached write gets `LOST` at a restart (open)
+
+## Found by
+An independent tester (a model), on real processes.
+
+## How it shows
+A run writes no cached row, and so has no note. A session writes an uncached table, and asks for a token within `BEGIN`. After a restart, that token gets `LOST`, though a node watched.
+
+## Cause
+Another history leaves the same. The session wrote a cached row just before the stop, and a copy from before the run was restored, and passed the token out of the nodes' reach.
+
+## What was tried
+No change. To keep the token would hide that loss. Such a call cannot make the note either, as it [may take no transaction id](../recorded-tokens.md#who-gets-none).
+
+## Test
+`TestAWritersTokenFromARunWithNoNoteOutlastsARestart` is expected to fail.
