@@ -90,6 +90,7 @@ func TestAReadAtTheEndOfAShutdownsCheckpointIsKept(t *testing.T) {
 		want                     fate
 	}{
 		"within a page":           {0, 1000, 1120, familiar},
+		"before its replay":       {0, 1000, 1001, familiar},
 		"across two":              {0, 8128, 8272, familiar},
 		"past it":                 {0, 1000, 1160, lost},
 		"after a copy's recovery": {1000, 1000, 1120, lost},
