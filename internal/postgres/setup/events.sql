@@ -77,7 +77,8 @@ BEGIN
   ELSIF NOT freshet.is_followed() THEN
     RETURN;
   ELSIF TG_TAG IN ('CREATE CAST', 'CREATE INDEX', 'CREATE STATISTICS') THEN
-    PERFORM freshet.vet_creation(TG_TAG);
+    GET DIAGNOSTICS context = PG_CONTEXT;
+    PERFORM freshet.vet_creation(TG_TAG, context);
     RETURN;
   END IF;
   PERFORM freshet.vet(freshet.cached_below()) WHERE TG_TAG = 'ALTER TABLE';

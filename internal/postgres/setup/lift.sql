@@ -246,7 +246,7 @@ BEGIN
     PERFORM freshet.note_schemas();
     RETURN;
   ELSIF tag = 'CREATE INDEX' THEN
-    PERFORM freshet.expect_index();
+    PERFORM freshet.expect_index(context);
     RETURN;
   ELSIF tag <> 'DROP INDEX' THEN
     command := freshet.next_command(context);

@@ -80,7 +80,7 @@ BEGIN
   IF TG_RELID <> 'freshet.chores'::regclass THEN
     RETURN NULL;
   ELSIF NEW.relation = 'pg_index'::regclass THEN
-    PERFORM freshet.vet_unbuilt_index();
+    PERFORM freshet.vet_unbuilt_index(NEW.ctid);
     RETURN NULL;
   ELSIF NEW.relation = 0 THEN
     PERFORM freshet.finish_listing(NEW.ctid);

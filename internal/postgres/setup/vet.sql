@@ -30,7 +30,8 @@ EXCEPTION WHEN invalid_parameter_value THEN
 END
 $$;
 
-DROP FUNCTION IF EXISTS freshet.vet_newcomers(regclass), freshet.await_readers, freshet.given_code;
+DROP FUNCTION IF EXISTS freshet.vet_newcomers(regclass), freshet.await_readers, freshet.given_code,
+  freshet.may_be_concurrent(), freshet.expect_index(), freshet.vet_unbuilt_index(), freshet.vet_creation(text);
 
 -- Sees that nothing was added unseen to what this transaction has attached to a cached table, or given its name. Otherwise:
 --  1. Another transaction makes an index on a partition of a table that is not cached.
@@ -167,28 +168,39 @@ END
 $$;
 
 -- CREATE INDEX CONCURRENTLY commits its index long before the command ends, and a REINDEX can make it valid even if the command fails.
--- So it leaves a chore, which runs at that first commit.
-CREATE OR REPLACE FUNCTION freshet.may_be_concurrent() RETURNS boolean LANGUAGE sql
-  RETURN (strpos(lower(current_query() COLLATE "C"), 'concurrently') = 0) IS NOT TRUE;
+-- So it leaves a chore, which runs at that first commit. No function can run it, so the trigger's context has one line.
+CREATE OR REPLACE FUNCTION freshet.may_be_concurrent(context text) RETURNS boolean LANGUAGE sql
+  RETURN strpos(context, chr(10)) = 0 AND (strpos(lower(current_query() COLLATE "C"), 'concurrently') = 0) IS NOT TRUE;
 
-CREATE OR REPLACE FUNCTION freshet.expect_index() RETURNS void
+CREATE OR REPLACE FUNCTION freshet.expect_index(context text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  chore tid;
 BEGIN
-  IF freshet.may_be_concurrent() AND freshet.follows_ddl() THEN
+  IF freshet.may_be_concurrent(context) AND freshet.follows_ddl() THEN
     SET CONSTRAINTS freshet.do_chore DEFERRED;
-    INSERT INTO freshet.chores (relation) VALUES ('pg_index'::regclass);
+    INSERT INTO freshet.chores (relation) VALUES ('pg_index'::regclass) RETURNING ctid INTO chore;
+    PERFORM set_config('freshet.index_chore', chore::text, true);
   END IF;
 END
 $$;
 
--- That chore. The index's own code can have it run too soon, with SET CONSTRAINTS.
-CREATE OR REPLACE FUNCTION freshet.vet_unbuilt_index() RETURNS void
+-- Says whether that chore was still due. A scan would make serializable transactions conflict.
+CREATE OR REPLACE FUNCTION freshet.drop_index_chore(chore tid) RETURNS boolean
+LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+BEGIN
+  DELETE FROM freshet.chores WHERE ctid = chore AND relation = 'pg_index'::regclass;
+  RETURN FOUND;
+END
+$$;
+
+-- Does it. The index's own code can have this run too soon, with SET CONSTRAINTS.
+CREATE OR REPLACE FUNCTION freshet.vet_unbuilt_index(chore tid) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   indexed oid[];
 BEGIN
-  DELETE FROM freshet.chores WHERE relation = 'pg_index'::regclass;
-  IF NOT FOUND THEN
+  IF NOT freshet.drop_index_chore(chore) THEN
     RETURN;
   END IF;
   indexed := ARRAY(SELECT indrelid FROM pg_index WHERE NOT indisready AND xmin = pg_current_xact_id()::xid);
@@ -200,14 +212,14 @@ END
 $$;
 
 -- What follows CREATE CAST, CREATE INDEX and CREATE STATISTICS.
-CREATE OR REPLACE FUNCTION freshet.vet_creation(tag text) RETURNS void
+CREATE OR REPLACE FUNCTION freshet.vet_creation(tag text, context text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF tag = 'CREATE CAST' THEN
     PERFORM freshet.vet_cast();
     RETURN;
-  ELSIF tag = 'CREATE INDEX' AND freshet.may_be_concurrent() THEN
-    DELETE FROM freshet.chores WHERE relation = 'pg_index'::regclass;
+  ELSIF tag = 'CREATE INDEX' AND freshet.may_be_concurrent(context) THEN
+    PERFORM freshet.drop_index_chore(nullif(current_setting('freshet.index_chore', true), '')::tid);
   END IF;
   PERFORM freshet.vet(freshet.concerned(ARRAY(SELECT CASE classid
     WHEN 'pg_class'::regclass THEN (SELECT indrelid FROM pg_index WHERE indexrelid = objid)

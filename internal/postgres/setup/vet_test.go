@@ -23,12 +23,16 @@ func TestARefusedConcurrentIndexIsNeverCommitted(t *testing.T) {
 		CREATE FUNCTION fold(command text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN public.act(command); END $$`)
 	for command, want := range map[string]string{
 		"SELECT":                               couldRunCode,
-		"CREATE INDEX ON public.uncached (id)": "security-restricted",
+		"CREATE INDEX ON public.uncached (id)": couldRunCode,
 		"SET CONSTRAINTS ALL IMMEDIATE":        "may not be made immediate",
 	} {
 		expectError(t, m, "CREATE INDEX CONCURRENTLY noted ON trips ((id + fold('"+command+"')))", want)
 		expect(t, m, "to_regclass('noted')", "")
 	}
+	// A literal's check runs while the command is parsed, with no restriction.
+	pgtest.Exec(t, m, "CREATE DOMAIN nesting AS int CHECK (act('CREATE INDEX ON public.uncached (id)') = 0)")
+	expectError(t, m, "CREATE INDEX CONCURRENTLY noted ON trips ((id + note())) WHERE '{1}'::nesting[] IS NOT NULL", couldRunCode)
+	expect(t, m, "to_regclass('noted')", "")
 	for _, migration := range []string{
 		"CREATE INDEX CONCURRENTLY plain ON trips (lower(status))",
 		"CREATE INDEX CONCURRENTLY IF NOT EXISTS plain ON trips (lower(status))",
@@ -124,4 +128,15 @@ func TestASchemasOwnerAndGrantsChangeBesideOtherWork(t *testing.T) {
 	run(t, other, "COMMIT;"+withOldSnapshot)
 	pgtest.Exec(t, m, "INSERT INTO trips VALUES (2)")
 	run(t, other, "GRANT USAGE ON SCHEMA public TO freshet; ALTER TABLE trips ADD fare int; COMMIT")
+}
+
+func TestSerializableTransactionsMakeIndexesSideBySide(t *testing.T) {
+	t.Parallel()
+	m := start(t, specOf(1), 0)
+	first, second := pgtest.Connect(t, m.DSN), pgtest.Connect(t, m.DSN)
+	const begin = "BEGIN ISOLATION LEVEL SERIALIZABLE; CREATE INDEX /* not concurrently */ "
+	run(t, first, begin+"one ON trips (status)")
+	run(t, second, begin+"other ON trips (status)")
+	run(t, first, "COMMIT")
+	run(t, second, "COMMIT")
 }
