@@ -25,7 +25,7 @@ BEGIN
       WHERE freshet.unpublishable(relation) IS NULL) THEN
     restored := -1;
   ELSIF NOT freshet.follows_ddl() AND EXISTS (
-      SELECT FROM pg_description JOIN pg_constraint c ON (objoid, classoid) = (c.oid, c.tableoid) JOIN pg_class t ON t.oid = conrelid, freshet.birthmark_start(relname) start
+      SELECT FROM pg_description JOIN pg_constraint c ON (objoid, classoid) = (c.oid, c.tableoid) JOIN pg_class t ON t.oid = conrelid, freshet.birthmark_start(relnamespace, relname) start
       WHERE description ^@ start AND description <> start || conrelid AND pg_has_role(relowner, 'USAGE')
         AND coalesce(pg_partition_root(conrelid), conrelid) IN (SELECT relation FROM freshet.keys)) THEN
     restored := -1;
