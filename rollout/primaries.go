@@ -127,7 +127,7 @@ func (p *primary) secure(ctx context.Context, now time.Time) error {
 	if !p.securing.overdue() {
 		declared, err = p.securing.since(ctx, now.Add(-bound))
 	}
-	if declared {
+	if declared || err != nil && !p.noQuorum.Load() && !p.securing.overdue() {
 		_, err = p.securing.since(ctx, now)
 	}
 	if err != nil && !p.noQuorum.Load() {

@@ -77,3 +77,14 @@ func TestOnlyWithNoNodeDoesAWitnessOverstay(t *testing.T) {
 		}
 	}
 }
+
+func TestAFailedQuestionAboutTheQuorumIsAskedAgain(t *testing.T) {
+	failure := context.Canceled
+	p := newPrimaries([]Primary{func(context.Context, string, ...any) error { return failure }}, bound).shards[0]
+	for _, wantErr := range []bool{true, false} {
+		if err := p.secure(t.Context(), time.Now()); (err != nil) != wantErr {
+			t.Errorf("got %v", err)
+		}
+		failure = nil
+	}
+}
