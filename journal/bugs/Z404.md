@@ -14,6 +14,7 @@ The account has that position, is stored when it changes, and gives it to a node
 
 That left nodes with no etcd. But `freshet.token` waits until the replicas have its very position. So a writer's token past a fork shows the loss by itself, and no longer gets the quorum's excuse.
 The Go client's token waits only by its record's commit. If that fails, it now says so by lying two bytes past a record's end, and keeps the excuse. So does every token under def741c's set-up.
+The simulator's tokens wait for no replica, so each that lies past its commit is now of that kind.
 
 ## Cost
 One more field in the account, which def741c ignores, and a write to etcd when it changes. def741c's Go client now also waits for the replicas to have its token's position.

@@ -92,7 +92,6 @@ func TestTheFateOfAWritersToken(t *testing.T) {
 		"past a fork that discarded durable log":  {[]event{advances(Progress{Durable: 550}), failOver}, firstRun, 1, 540, lost},
 		"past a recovery's target":                {[]event{recovery}, firstRun, 1, 600, lost},
 		"past a recovery's target, at a new node": {[]event{newNode, recovery, noted(origin.Note{Booted: firstRun})}, firstRun, 1, 600, lost},
-		"past a quorum's failover, at a new node": {[]event{newNode, failOver, noted(origin.Note{Booted: firstRun})}, firstRun, 1, 602, lost},
 		"past a quorum's failover, with notes":    {[]event{watches, failOver, noted(origin.Note{Booted: firstRun})}, firstRun, 1, 602, foreign},
 		"of log that the quorum had":              {[]event{watches, failOver, noted(origin.Note{Booted: firstRun})}, firstRun, 1, 600, lost},
 		"past a restore":                          {[]event{restore}, firstRun, 1, 400, lost},

@@ -164,8 +164,9 @@ func (r *run) seam(writer bool) wal.Seam {
 	if idle := !writer && r.Watched && (!r.HasWritten() || r.Changed > r.shared); r.unnoted != 0 && !idle {
 		seam.Replayed = min(seam.Replayed, r.unnoted-1)
 	}
-	if !writer && seam.Replayed < seam.Resumed {
-		seam.Replayed++ // A replica's bound may lie in a record that a crash then tore.
+	// A replica's bound may lie one byte into a record that never came.
+	if bound := seam.Replayed + 1; !writer && seam.Replayed != wal.Never && !r.Kept.Lacks(bound) {
+		seam = wal.Seam{Replayed: bound, Resumed: max(bound, seam.Resumed)}
 	}
 	return seam
 }

@@ -91,6 +91,7 @@ func TestAReadAtTheEndOfAShutdownsCheckpointIsKept(t *testing.T) {
 	}{
 		"within a page":           {0, 1000, 1120, familiar},
 		"before its replay":       {0, 1000, 1001, familiar},
+		"a bound past a crash":    {1000, 1000, 1001, familiar},
 		"across two":              {0, 8128, 8272, familiar},
 		"past it":                 {0, 1000, 1160, lost},
 		"after a copy's recovery": {1000, 1000, 1120, lost},
@@ -121,4 +122,13 @@ func TestAWritersTokenFromARunWithNoNoteOutlastsARestart(t *testing.T) {
 		broken = errors.New("a write to an uncached table is lost")
 	}
 	knownbug.Expect(t, "W504", broken)
+}
+
+func TestAQuorumsFailoverThatNoNodeWatchedLosesNothing(t *testing.T) {
+	v := viewAfter(begins(forkAt(500), protocol.Incarnation{Booted: 2, Resumed: 500}, 900), noted(origin.Note{Booted: 1}))
+	var broken error
+	if v.Quorum = true; v.fateOfWrite(1, 1, 602) != foreign {
+		broken = errors.New("a token just past the fork is lost")
+	}
+	knownbug.Expect(t, "U302", broken)
 }
