@@ -26,7 +26,7 @@ BEGIN
     restored := -1;
   ELSIF NOT freshet.follows_ddl() AND EXISTS (
       SELECT FROM pg_description JOIN pg_constraint c ON (objoid, classoid) = (c.oid, c.tableoid) JOIN pg_class t ON t.oid = conrelid, freshet.birthmark_start(relnamespace, relname) start
-      WHERE description ^@ start AND description <> start || conrelid AND pg_has_role(relowner, 'USAGE')
+      WHERE description ^@ start AND description <> concat(start, conrelid) AND pg_has_role(relowner, 'USAGE')
         AND coalesce(pg_partition_root(conrelid), conrelid) IN (SELECT relation FROM freshet.keys)) THEN
     restored := -1;
   END IF;
