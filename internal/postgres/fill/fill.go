@@ -89,7 +89,7 @@ func (f *Filler) Close() {
 	f.workers.Wait()
 }
 
-// HangUp closes the connections to a member, each once its batch is done. Later fills open new ones.
+// HangUp closes the connections to a member, also by its FillURL, each once its batch is done. Later fills open new ones.
 // A smart shutdown turns those away, and waits for the old.
 func (f *Filler) HangUp(url string) {
 	f.mu.Lock()
@@ -98,7 +98,13 @@ func (f *Filler) HangUp(url string) {
 		w.stop()
 		f.startWatchdog(w, f.options.Targets[url])
 	}
-	if m := f.members[url]; m != nil {
+	for route, m := range f.members {
+		if target, known := f.options.Targets[route]; known {
+			route = target.Config().URL
+		}
+		if route != url {
+			continue
+		}
 		m.hangUps++
 		for _, w := range m.sleeping {
 			w.task.Wake()

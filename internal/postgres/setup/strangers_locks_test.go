@@ -2,8 +2,10 @@ package setup_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
@@ -32,4 +34,16 @@ func TestAStrangersLocksHoldUpOnlyATakeWhichNamesIt(t *testing.T) {
 		}
 	}
 	expectError(t, m, "SELECT freshet.await_movers()", fmt.Sprintf("(process %d of role ", stranger.PgConn().PID()))
+}
+
+func TestASetUpNamesTheStrangerWhoseLockFailsIt(t *testing.T) {
+	t.Parallel()
+	m := start(t, specOf(2), 0)
+	stranger := pgtest.Connect(t, m.DSN)
+	run(t, stranger, lockEverything)
+	err := m.Exec(t.Context(), presentSetUp())
+	if err != nil && strings.Contains(err.Error(), fmt.Sprint("process ", stranger.PgConn().PID())) {
+		err = nil
+	}
+	knownbug.Expect(t, "U503", err)
 }
