@@ -17,6 +17,8 @@ type inquiry[Answer any] struct {
 	last *asking[Answer]
 	// failed is of the last question that has ended.
 	failed atomic.Bool
+	// cause is the last error.
+	cause atomic.Pointer[error]
 }
 
 type asking[Answer any] struct {
@@ -62,6 +64,9 @@ func (q *inquiry[Answer]) join(ctx context.Context, earliest time.Time) *asking[
 			}
 		}()
 		a.answer, a.err = q.ask(ctx)
+		if a.err != nil {
+			q.cause.Store(&a.err)
+		}
 		q.failed.Store(a.err != nil)
 	}()
 	return a

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -107,6 +108,15 @@ func (ps *primaries) owner(ctx context.Context, key string) (_ *primary, cached 
 	}
 	ps.refresh(ctx, 0, bound)
 	return ps.lastOwner(key)
+}
+
+func (ps *primaries) whyNoOwner() error {
+	for _, p := range ps.shards {
+		if p.running.failed.Load() {
+			return fmt.Errorf("%w (shard %d: %s)", errNoOwner, p.shard, (*p.running.cause.Load()).Error())
+		}
+	}
+	return errNoOwner
 }
 
 // refresh asks the primaries whose last answer is over some age. Without a new one, that stands.

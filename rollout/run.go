@@ -44,9 +44,16 @@ FROM freshet.shard LEFT JOIN freshet.badge b ON b.shard = id`
 // askRun takes a database with no set-up for one that has no key, and vouches for nothing.
 func (p *primary) askRun(ctx context.Context) (run, error) {
 	last := p.runs.last()
-	now, err := p.describe(ctx, last.hasHistory)
-	if now.hasHistory != last.hasHistory && (err == nil || notSetUp(err)) {
-		now, err = p.describe(ctx, now.hasHistory)
+	withHistory := last.hasHistory
+	now, err := p.describe(ctx, withHistory)
+	if withHistory && notSetUp(err) {
+		withHistory = false
+		now, err = p.describe(ctx, withHistory)
+	}
+	if err == nil && now.hasHistory && !withHistory {
+		if now, err = p.describe(ctx, true); err != nil {
+			return run{}, err
+		}
 	}
 	if now.sameRun(last) && last.began.Before(now.began) {
 		now.began = last.began

@@ -35,7 +35,7 @@ func (s *session) witnessed(ctx context.Context, key string, query func(strayRep
 	if !cached {
 		return s.judgeUnplaced(ctx, key, parts)
 	} else if p == nil {
-		return s.witnessByNodes(ctx, key, parts, errNoOwner)
+		return s.witnessByNodes(ctx, key, parts, s.primaries.whyNoOwner())
 	}
 	present, err := p.present(ctx)
 	switch {

@@ -16,4 +16,4 @@ One name of a database is set aside for such positions, and nodes judge them as 
 None.
 
 ## Test
-`TestAWitnessIsKnownAsOneThoughItsDatabaseHasNoName`.
+`TestAWitnessIsKnownAsOneThoughItsDatabaseHasNoName`. Under def741c's set-up the bug is open, and `TestAWitnessIsKnownAsOneUnderFormat4ThoughItsDatabaseHasNoName` is expected to fail.
