@@ -85,3 +85,14 @@ All gave the same counts, down to the number of events. The first gain is within
 
 Seed 20002735 of the promotions with look-ups, at fd37a949, gave a row from before a waiting commit. That commit had transaction id 0, which a probe takes for no writer. PostgreSQL skips that id, and the model now does too.
 It also recorded a token after a promoted copy had gone on from that commit, so the record was missing from a log that had it (20004258, 20004867).
+
+## A search that followed main
+Seeds 20,000,000 to 20,008,799 of each scenario ran in batches of 100, each on the newest commit from 354abfa6 to e48fb9ad. That is about 326,000 histories.
+
+| Failures | Kind | Outcome |
+| --- | --- | --- |
+| 1 | No `LOST`, 20002352 | Fixed: [unnoted-twin](bugs/unnoted-twin.md) |
+| 2 | Stale, 20002735 and 20004617 | The model's transaction id 0 |
+| 1 | Stale, 20004518 | Not fixed. The primary is unlisted while etcd is restored with no node running, which the manual assumes away. |
+| 21 | False `LOST` | Some are fixed, and the others are [false-lost](bugs/false-lost.md). |
+| 3 | Over 10 s to recover | 20003098 is fixed. 20005589 (scouting) and 20008357 (a member stays dead) are not traced. |

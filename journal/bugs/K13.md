@@ -70,6 +70,8 @@ Half of those rows only filled the last 8 MB of log, which a scout does not sum 
 ## Not traced
 `TestGoInstallFromAGitURLDoesTheMainJob` failed once with a load average of 219: its sandbox exited as it started. The log was not kept.
 
+`TestTheNextProbeOfEachMemberShowsAChangeOfTriggers` once found one of its servers gone, at a load average of about 100. 27 more runs passed. A test that fails now prints the log of each server that is down.
+
 The one failure of `TestANodeJoinsWithNoOriginRead` led to [a bug](late-holder.md).
 
 ## A wait that a scout never ends
@@ -78,3 +80,8 @@ So the wait lasted until the stream was closed, after about 20 s. By then a scou
 At 7d3f2f29's parent, autovacuum's `ANALYZE` ended that scout in both of two runs, which was the bug [Z402](Z402.md). The test had passed only by it.
 
 The wait now leaves scouts out, so the check also covers them. In both versions the commit comes when the stream has gone. A new case therefore holds one while that is open.
+
+## An upgrade's count of reads
+`TestSetUpFormat4IsUpgradedAndBroughtBackWithNoRefusal` once counted 491 origin reads in a step that allowed 400, on a crowded machine. Our first guess was spot checks, but those are one a second for each node.
+The test also counted the load's six keys, which are read for as long as a step lasts. It now counts only the 800 keys that nobody uses, and allows 40 beyond the spot checks. In one run each step had at most one.
+Not traced: the load's keys were read more often with each upgraded node, until the new set-up was run (83, 156 and 215 reads in all, and then about 50).

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
@@ -26,6 +27,10 @@ func TestSetUpFormat4IsUpgradedAndBroughtBackWithNoRefusal(t *testing.T) {
 	c := newTier(t)
 	for shard := range 2 {
 		s := c.addShard(layout{watched: true, store: pgtest.Options{Replicas: 1}, schema: fmt.Sprint(tripsSchema, "DELETE FROM trips WHERE id % 2 <> ", shard)})
+		// The load's own keys go to the origin whenever a stream is late, so only the others count.
+		const quietRev = "777777777777"
+		s.audit.Only = []byte(quietRev)
+		s.exec("UPDATE trips SET rev = " + quietRev + " WHERE id >= 200")
 		s.exec(strings.Replace(string(script), `"shard": 0`, fmt.Sprint(`"shard": `, shard), 1))
 	}
 	c.tables, c.settings, c.program = "trips", fourBuckets, format4Release
@@ -43,7 +48,7 @@ func TestSetUpFormat4IsUpgradedAndBroughtBackWithNoRefusal(t *testing.T) {
 	}
 	c.warm(quiet...)
 	originReads := func() int { return c.shards[0].originReads() + c.shards[1].originReads() }
-	readBefore := originReads()
+	countedAt, readBefore := time.Now(), originReads()
 	check(t, complain(readBefore >= len(quiet), "only %d reads were counted", readBefore))
 	staysWarm := func() {
 		t.Helper()
@@ -53,9 +58,10 @@ func TestSetUpFormat4IsUpgradedAndBroughtBackWithNoRefusal(t *testing.T) {
 		}
 		drops := c.total(func(s admin.Status) uint64 { return s.Shards[0].Resets + s.Shards[1].Resets })
 		read := originReads() - readBefore
-		// The load's own keys and the spot checks may be read.
-		check(t, complain(drops == 0 && read < len(quiet)/2, "entries were dropped %d times, and %d rows were read", drops, read))
-		readBefore += read
+		// Each node makes a spot check a second.
+		spotChecks := len(c.nodes) * int(time.Since(countedAt)/time.Second)
+		check(t, complain(drops == 0 && read-spotChecks < len(quiet)/20, "entries were dropped %d times, and %d rows were read, up to %d by spot checks", drops, read, spotChecks))
+		countedAt, readBefore = time.Now(), readBefore+read
 	}
 	roll := func(program string) {
 		for _, n := range c.nodes {

@@ -127,8 +127,11 @@ func TestAWritersTokenFromARunWithNoNoteOutlastsARestart(t *testing.T) {
 func TestAQuorumsFailoverThatNoNodeWatchedLosesNothing(t *testing.T) {
 	v := viewAfter(begins(forkAt(500), protocol.Incarnation{Booted: 2, Resumed: 500}, 900), noted(origin.Note{Booted: 1}))
 	var broken error
-	if v.Quorum = true; v.fateOfWrite(1, 1, 602) != foreign {
+	v.Quorum = true
+	if got := v.fateOfWrite(1, 1, 602); got == lost {
 		broken = errors.New("a token just past the fork is lost")
+	} else if got != foreign {
+		t.Fatalf("fate %d", got)
 	}
 	knownbug.Expect(t, "U302", broken)
 }

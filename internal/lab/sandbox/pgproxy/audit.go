@@ -16,6 +16,8 @@ const Step = 10 * time.Millisecond
 type Audit struct {
 	// Lists may be set before the first use.
 	Lists []List
+	// Only, if set by then, leaves out the rows that lack these bytes.
+	Only  []byte
 	table *regexp.Regexp
 
 	mu sync.Mutex

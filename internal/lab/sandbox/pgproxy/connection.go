@@ -94,7 +94,7 @@ func (s *connection) reply(messages batch) {
 		switch kind {
 		case 'D', 'd': // DataRow, CopyData
 			statement := &s.pending[0]
-			if statement.weight > 0 {
+			if statement.weight > 0 && bytes.Contains(body, s.audit.Only) {
 				rows, weight = rows+1, weight+statement.weight
 			}
 			if statement.isList {

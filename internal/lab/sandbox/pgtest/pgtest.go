@@ -2,6 +2,7 @@
 package pgtest
 
 import (
+	"os"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -20,6 +21,12 @@ func Start(t testing.TB, opts Options) *pgshard.Shard {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
+		for _, m := range shard.Members {
+			if t.Failed() && m.PID() == 0 {
+				text, _ := os.ReadFile(m.Log)
+				t.Logf("%s is down, and its log ends:\n%s", m.Name, text[max(0, len(text)-2000):])
+			}
+		}
 		if err := shard.Close(); err != nil {
 			t.Error(err)
 		}
