@@ -117,7 +117,7 @@ DECLARE
   deadline timestamptz;
 BEGIN
   -- The set-up itself is never held, since it is one way to turn this off.
-  IF NOT freshet.holds_writes() OR current_setting('freshet.setup', true) <> '' AND pg_has_role(session_user, current_user, 'MEMBER') THEN
+  IF NOT freshet.holds_writes() OR (current_setting('freshet.setup', true) <> '') IS TRUE AND pg_has_role(session_user, current_user, 'MEMBER') AND NOT freshet.is_lent() THEN
     RETURN;
   END IF;
   PERFORM freshet.check_address();

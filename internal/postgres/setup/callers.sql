@@ -5,11 +5,25 @@
 CREATE OR REPLACE FUNCTION freshet.acting_role() RETURNS name LANGUAGE sql STABLE
   RETURN coalesce(nullif(current_setting('role'), 'none')::name, session_user);
 
+-- Whether the session is lent to a table's owner, as by ANALYZE, autovacuum or a subscription. Its role then says nothing of whose code runs.
+-- PostgreSQL shows that only by what it forbids.
+CREATE OR REPLACE FUNCTION freshet.is_lent() RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  EXECUTE 'CLOSE freshet_lent';
+  RETURN false;
+EXCEPTION WHEN invalid_cursor_name OR insufficient_privilege THEN
+  RETURN SQLSTATE = '42501';
+END
+$$;
+
 CREATE OR REPLACE FUNCTION freshet.may_call(function name) RETURNS boolean
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF freshet.grantees('freshet.tables', 'reader', 'SELECT') <> '{}' THEN
     RETURN true; -- The set-up's grants are in place, and PostgreSQL has gone by them.
+  ELSIF freshet.is_lent() THEN
+    RETURN false;
   ELSIF pg_has_role(freshet.acting_role(), current_user, 'MEMBER') THEN
     RETURN true;
   END IF;

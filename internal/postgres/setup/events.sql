@@ -36,6 +36,8 @@ BEGIN
       UNION -- A snapshot may lack one.
       SELECT cached FROM pg_event_trigger_ddl_commands(), unnest(freshet.cached_relations()) cached
       WHERE (pg_identify_object('pg_class'::regclass, cached, 0)).schema = object_identity);
+  WHEN 'ALTER EXTENSION' THEN -- SET SCHEMA moves its tables, which a snapshot may not show to be its.
+    RETURN ARRAY(SELECT oid FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'm', 'f') AND CASE WHEN age(xmin) <= age(pg_current_xact_id()::xid) THEN freshet.is_own(xmin) END);
   WHEN 'CREATE TRIGGER', 'ALTER TRIGGER' THEN
     RETURN ARRAY(SELECT tgrelid FROM pg_event_trigger_ddl_commands() JOIN pg_trigger t ON (t.tableoid, t.oid) = (classid, objid)
       WHERE (tgfoid = 'freshet.interlock'::regproc OR tgname = ANY (freshet.trigger_names()))
@@ -137,7 +139,7 @@ BEGIN
   -- ALTER INDEX can rename a table, and ALTER VIEW a table's column.
   FOR wanted IN SELECT * FROM (VALUES
       ('freshet', 'ddl_command_end', 'follow_ddl', '{ALTER TABLE, ALTER FOREIGN TABLE, ALTER INDEX, ALTER VIEW, ALTER MATERIALIZED VIEW, ALTER SCHEMA, ALTER TYPE,
-        ALTER PUBLICATION, ALTER TRIGGER, CREATE TABLE, CREATE TABLE AS, SELECT INTO, CREATE FOREIGN TABLE, CREATE SCHEMA, CREATE TRIGGER,
+        ALTER EXTENSION, ALTER PUBLICATION, ALTER TRIGGER, CREATE TABLE, CREATE TABLE AS, SELECT INTO, CREATE FOREIGN TABLE, CREATE SCHEMA, CREATE TRIGGER,
         COMMENT, CREATE CAST, CREATE INDEX, CREATE STATISTICS}'::text[]),
       ('freshet_lift', 'ddl_command_start', 'lift_triggers', '{ALTER TABLE, ALTER PUBLICATION, ALTER SCHEMA, CREATE INDEX, CREATE TRIGGER, DROP INDEX}'),
       ('freshet_drop', 'sql_drop', 'follow_drop', NULL)) AS v(name, event, function, tags)

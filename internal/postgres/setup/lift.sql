@@ -255,7 +255,7 @@ BEGIN
   BEGIN
     IF tag = 'DROP INDEX' THEN
       PERFORM freshet.keep_identity(path);
-    ELSIF command <> '' AND freshet.follows_ddl() THEN
+    ELSIF command <> '' AND freshet.follows_ddl() AND NOT freshet.is_lent() THEN
       PERFORM freshet.note_stamps(command, path);
       PERFORM set_config(freshet.note_name('made way', context),
         CASE tag WHEN 'ALTER PUBLICATION' THEN freshet.unpublish_for(command, 'freshet') || freshet.unpublish_for(command, 'freshet_partitions')
@@ -275,7 +275,7 @@ DECLARE
   note  text := freshet.note_name('made way', context);
   noted text := current_setting(note, true);
 BEGIN
-  IF pg_input_is_valid(noted, 'oid[]') IS NOT TRUE THEN
+  IF pg_input_is_valid(noted, 'oid[]') IS NOT TRUE OR freshet.is_lent() THEN
     RETURN '{}';
   END IF;
   PERFORM set_config(note, '', true);

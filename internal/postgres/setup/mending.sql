@@ -28,7 +28,7 @@ BEGIN
   IF pg_input_is_valid(claim, 'tid') THEN
     RETURN EXISTS (SELECT FROM freshet.chores WHERE ctid = claim::tid AND relation IS NULL);
   END IF;
-  RETURN (claim = 'on' AND has_schema_privilege(freshet.acting_role(), 'freshet', 'CREATE')) IS TRUE;
+  RETURN (claim = 'on' AND has_schema_privilege(freshet.acting_role(), 'freshet', 'CREATE')) IS TRUE AND NOT freshet.is_lent();
 END
 $$;
 

@@ -144,6 +144,10 @@ BEGIN
     EXECUTE format('GRANT USAGE ON SCHEMA %s TO %s', barred.relnamespace, barred.relowner);
   END IF;
   PERFORM freshet.evaluate_as_owner(relation, format('freshet.run(%L)', command));
+  -- The owner's code runs only for an index with a condition, which passes if that folds to true. No event trigger has seen what it did.
+  IF EXISTS (SELECT FROM pg_index WHERE indrelid = relation AND indisreplident AND indpred IS NOT NULL) THEN
+    RAISE 'another transaction has renamed an index of %; run this one again', relation USING ERRCODE = 'serialization_failure';
+  END IF;
   IF barred IS NOT NULL THEN
     EXECUTE format('REVOKE USAGE ON SCHEMA %s FROM %s', barred.relnamespace, barred.relowner);
   END IF;
