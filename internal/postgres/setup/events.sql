@@ -89,7 +89,9 @@ BEGIN
   IF changed <> '{}' THEN -- An application may make and drop a temporary table for each job.
     changed := freshet.concerned(changed);
   END IF;
-  IF changed <> '{}' THEN
+  IF changed <> '{}' AND TG_TAG = 'COMMENT' THEN -- It changes nothing else, and must lock no partition's table.
+    PERFORM freshet.await_admission(), freshet.renew_birthmarks(changed);
+  ELSIF changed <> '{}' THEN
     PERFORM freshet.await_admission() WHERE TG_TAG <> 'ALTER PUBLICATION';
     PERFORM freshet.vet_schema(changed) WHERE TG_TAG = 'ALTER SCHEMA';
     PERFORM freshet.follow_restore(TG_TAG, changed);

@@ -60,7 +60,16 @@ BEGIN
 END
 $$;
 
--- The statement that is about to run, or nothing if it names no cached table. A function's is in the context, and others are in the query.
+-- The cached partitioned tables that are out of the publication, as during their restore.
+CREATE OR REPLACE FUNCTION freshet.unpublished_roots() RETURNS oid[]
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+  RETURN ARRAY(SELECT c.oid FROM pg_class c WHERE c.oid = ANY (freshet.cached_relations()) AND relkind = 'p'
+    AND NOT EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid WHERE pubname = 'freshet' AND prrelid = c.oid));
+END
+$$;
+
+-- The statement that is about to run, or nothing if it cannot need Freshet first. A function's is in the context, and others are in the query.
 -- That may have thousands, so it is split once, and the session counts the commands.
 CREATE OR REPLACE FUNCTION freshet.next_command(context text) RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET jit = off AS $$
@@ -85,7 +94,8 @@ BEGIN
     total := counted[3];
     undoes := counted[4];
   ELSE
-    sought := (SELECT concat('\W(?:freshet(?:_\w+)?|set\s+unlogged|enable|disable', string_agg('|' || regexp_replace(replace(relname, '"', '""'), '[][\\^$.|?*+(){}]', '\\\&', 'g'), ''), ')(?!\w)')
+    sought := (SELECT concat('\W(?:freshet(?:_\w+)?|set\s+unlogged|enable|disable', CASE WHEN freshet.unpublished_roots() <> '{}' THEN '|table|trigger' END,
+        string_agg('|' || regexp_replace(replace(relname, '"', '""'), '[][\\^$.|?*+(){}]', '\\\&', 'g'), ''), ')(?!\w)')
       FROM pg_class WHERE oid = ANY (freshet.cached_relations()));
     IF nested THEN
       source := regexp_replace(regexp_replace(source, '^[^\n]*\n(?:[^"\n]{0,20}")?', ''), '"?\n[^\n]{0,12}PL/pgSQL.*', '');
@@ -126,6 +136,73 @@ CREATE OR REPLACE FUNCTION freshet.is_followed() RETURNS boolean LANGUAGE sql
 CREATE OR REPLACE FUNCTION freshet.follows_ddl() RETURNS boolean LANGUAGE sql STABLE
   RETURN EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet' AND evtenabled = 'A');
 
+-- Locks a table and its partitions against everyone. It never waits for long while it holds one, since whoever writes
+-- straight to a partition locks that first, and its table second.
+CREATE OR REPLACE FUNCTION freshet.lock_all_or_none(relation regclass) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  patience text := current_setting('lock_timeout');
+  part     regclass;
+BEGIN
+  LOOP
+    part := NULL;
+    BEGIN
+      EXECUTE format('LOCK ONLY %s', relation);
+      SET LOCAL lock_timeout = '20ms';
+      FOR part IN SELECT oid FROM freshet.tree(relation) below JOIN pg_class ON oid = below
+          WHERE oid <> relation AND relkind <> 'f' AND pg_has_role(relowner, 'USAGE') AND has_schema_privilege(relnamespace, 'USAGE') LOOP
+        EXECUTE format('LOCK ONLY %s', part);
+      END LOOP;
+      PERFORM set_config('lock_timeout', patience, true);
+      RETURN;
+    EXCEPTION WHEN lock_not_available THEN
+      IF part IS NULL THEN
+        RAISE;
+      END IF;
+    END;
+    BEGIN
+      EXECUTE format('LOCK ONLY %s', part);
+      RAISE SQLSTATE 'FR000'; -- which lets go of it
+    EXCEPTION WHEN SQLSTATE 'FR000' OR undefined_table THEN
+      NULL;
+    END;
+  END LOOP;
+END
+$$;
+
+-- After a command on any part of an unpublished table, freshet.relist locks that table, and a new primary key has freshet.guard lock
+-- all its partitions. This takes those locks first. Otherwise, as in a parallel restore:
+--  1. One command locks a partition.
+--  2. Another locks the table, and waits for that partition.
+--  3. The first ends, and its event trigger waits for the table.
+-- A validation is left out, since it may take hours and is meant to hold up nobody.
+CREATE OR REPLACE FUNCTION freshet.lock_ahead(command text, path text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET jit = off AS $$
+DECLARE
+  roots oid[] := freshet.unpublished_roots();
+  t     record;
+BEGIN
+  IF roots = '{}' THEN
+    RETURN;
+  END IF;
+  FOR t IN
+    WITH named(relation, change) AS (
+      SELECT freshet.meant(altered[1], path), altered[2] FROM regexp_match(command, freshet.an_alteration(), 'i') altered WHERE altered[2] !~* '^\s*validate\M'
+      UNION ALL
+      SELECT freshet.meant(made[1], path), '' FROM regexp_match(command, '\mcreate\s[^;]*\mtrigger\M[^;]*\son\s+' || freshet.a_name(), 'i') made WHERE made IS NOT NULL)
+    SELECT above::regclass, above = relation AS itself, change ~* '\madd\M.*\mprimary\s+key\M' AS keyed
+    FROM named JOIN pg_class c ON c.oid = relation, pg_partition_ancestors(relation) WITH ORDINALITY AS lineage(above, height)
+    WHERE above = ANY (roots) AND pg_has_role(session_user, relowner, 'MEMBER') ORDER BY height DESC
+  LOOP
+    IF NOT t.itself THEN
+      EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', t.above);
+    ELSIF t.keyed THEN
+      PERFORM freshet.lock_all_or_none(t.above);
+    END IF;
+  END LOOP;
+END
+$$;
+
 -- PostgreSQL will not retype or drop a column that a trigger tests, nor make a trigger from a dump if it is there already.
 -- This drops the triggers that would be in a command's way, and returns their tables.
 CREATE OR REPLACE FUNCTION freshet.lift_for(command text, path text) RETURNS SETOF oid
@@ -147,7 +224,7 @@ BEGIN
       SELECT FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
       WHERE (classid, objid, refclassid) = (g.tableoid, g.oid, c.tableoid) AND attname = (parse_ident(attribute, false))[1]::name))
   LOOP
-    EXECUTE format('LOCK ONLY %s', t.tgrelid);
+    PERFORM freshet.lock_all_or_none(t.tgrelid);
     PERFORM freshet.require_present(ARRAY[t.tgrelid::oid]);
     begun := freshet.begin_mending();
     EXECUTE format('DROP TRIGGER IF EXISTS %I ON %s', t.tgname, t.tgrelid);
@@ -256,7 +333,7 @@ BEGIN
     IF tag = 'DROP INDEX' THEN
       PERFORM freshet.keep_identity(path);
     ELSIF command <> '' AND freshet.follows_ddl() AND NOT freshet.is_lent() THEN
-      PERFORM freshet.note_stamps(command, path);
+      PERFORM freshet.lock_ahead(command, path), freshet.note_stamps(command, path);
       PERFORM set_config(freshet.note_name('made way', context),
         CASE tag WHEN 'ALTER PUBLICATION' THEN freshet.unpublish_for(command, 'freshet') || freshet.unpublish_for(command, 'freshet_partitions')
         ELSE ARRAY(SELECT freshet.lift_for(command, path) UNION ALL SELECT freshet.unlist_for(command, path)) END::text, true);

@@ -3,7 +3,6 @@ package setup_test
 import (
 	"bytes"
 	"errors"
-	"path/filepath"
 	"testing"
 
 	"github.com/freshet/freshet/internal/lab/knownbug"
@@ -93,18 +92,4 @@ func TestAPartitionThatIsMadeFromItsSiblingsDumpIsNoRestore(t *testing.T) {
 			FROM pg_constraint WHERE conname = 'early_pkey'; END $$`+end)
 		expect(t, m, "SELECT freshet.table_restored() IS NULL", "true")
 	})
-}
-
-func TestAPartitionedTableIsRestoredInParallel(t *testing.T) {
-	t.Parallel()
-	m := startWithSchema(t, specOf(2), partitioned+`; DO $$ BEGIN FOR i IN 10..20 LOOP
-		EXECUTE format('CREATE TABLE part%s PARTITION OF trips FOR VALUES FROM (%1$s000) TO (%1$s999)', i); END LOOP; END $$`)
-	archive := filepath.Clean(m.DataDir) + ".dump"
-	dump(t, m, "--format=custom", "--table-and-children=trips", "--file", archive)
-	pgtest.Exec(t, m, "DROP TABLE trips; ALTER DATABASE postgres SET deadlock_timeout = '100ms'")
-	var broken error
-	if output, _ := installation(t).Command("pg_restore", "--jobs=4", "--dbname", m.DSN, archive).CombinedOutput(); bytes.Contains(output, []byte("deadlock detected")) {
-		broken = errors.New("the restore deadlocked")
-	}
-	knownbug.Expect(t, "V507", knownbug.ByChance(broken))
 }

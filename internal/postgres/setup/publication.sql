@@ -54,6 +54,16 @@ BEGIN
 END
 $$;
 
+CREATE OR REPLACE FUNCTION freshet.renew_birthmarks(among oid[]) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  begun tid := freshet.begin_mending();
+BEGIN
+  PERFORM freshet.put_birthmarks(cached, true) FROM unnest(freshet.cached_relations()) cached WHERE (among IS NULL OR cached = ANY (among)) AND EXISTS (SELECT FROM freshet.shard);
+  PERFORM freshet.end_mending(begun);
+END
+$$;
+
 -- Brings the triggers and the publication up to date with some tables, or fails.
 -- Where there is no event trigger, a migration calls this with no argument.
 CREATE OR REPLACE FUNCTION freshet.publish(among oid[] DEFAULT NULL) RETURNS void
@@ -68,7 +78,7 @@ BEGIN
   WHERE freshet.lookups() ? prefix AND (among IS NULL OR relation = ANY (among)) GROUP BY relation;
   PERFORM freshet.mend_publication(among);
   PERFORM freshet.list_partitions(among, among IS NULL);
-  PERFORM freshet.put_birthmarks(cached, true) FROM unnest(freshet.cached_relations()) cached WHERE (among IS NULL OR cached = ANY (among)) AND EXISTS (SELECT FROM freshet.shard);
+  PERFORM freshet.renew_birthmarks(among);
   -- Each step may have waited for another migration.
   PERFORM freshet.require_present(coalesce(among, freshet.cached_relations()));
   PERFORM freshet.end_mending(begun);

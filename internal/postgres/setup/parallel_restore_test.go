@@ -1,0 +1,72 @@
+package setup_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+)
+
+const (
+	keyTable     = "ALTER TABLE ONLY public.trips ADD CONSTRAINT trips_pkey PRIMARY KEY (id)"
+	keyPartition = "ALTER TABLE ONLY public.early ADD CONSTRAINT early_pkey PRIMARY KEY (id)"
+)
+
+// halfRestored has trips as a restore leaves it before the keys.
+func halfRestored(t *testing.T) *pgshard.Member {
+	t.Helper()
+	m := startPartitioned(t)
+	pgtest.Exec(t, m, `DROP TABLE trips; CREATE TABLE trips (id bigint NOT NULL, status text) PARTITION BY RANGE (id);
+		CREATE TABLE early PARTITION OF trips FOR VALUES FROM (0) TO (100)`)
+	return m
+}
+
+func TestCommandsOnAnUnpublishedTableAndItsPartitionDoNotDeadlock(t *testing.T) {
+	t.Parallel()
+	const check = "ALTER TABLE public.trips ADD CHECK (id >= 0) NOT VALID"
+	for name, c := range map[string]struct{ before, partition, table string }{
+		"two keys":  {"", keyPartition, keyTable},
+		"a check":   {"", keyPartition, check},
+		"a trigger": {"", "CREATE TRIGGER freshet_truncate BEFORE TRUNCATE ON public.early FOR EACH STATEMENT EXECUTE FUNCTION freshet.interlock('timeline')", check},
+		"a comment": {keyPartition, "COMMENT ON CONSTRAINT early_pkey ON public.early IS 'mine'", check},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := halfRestored(t)
+			pgtest.Exec(t, m, c.before)
+			gate := pgtest.Connect(t, m.DSN)
+			run(t, gate, "BEGIN; LOCK early")
+			first, second := queue(t, m, 1, c.partition), queue(t, m, 2, c.table)
+			run(t, gate, "COMMIT")
+			shardtest.Must(t, <-first)
+			shardtest.Must(t, <-second)
+		})
+	}
+}
+
+func TestAPartitionIsLoadedWhileItsTableGetsItsKeyAndTriggers(t *testing.T) {
+	t.Parallel()
+	m := halfRestored(t)
+	for _, command := range []string{keyTable, "CREATE TRIGGER freshet_delete AFTER DELETE ON public.trips FOR EACH ROW EXECUTE FUNCTION freshet.interlock('timeline')"} {
+		loader := pgtest.Connect(t, m.DSN)
+		run(t, loader, "BEGIN; LOCK early IN ROW EXCLUSIVE MODE")
+		done := queue(t, m, 1, command)
+		run(t, loader, "INSERT INTO early VALUES (0); COMMIT")
+		shardtest.Must(t, <-done)
+	}
+}
+
+func TestAPartitionedTableIsRestoredInParallel(t *testing.T) {
+	t.Parallel()
+	m := startWithSchema(t, specOf(2), partitioned+`; DO $$ BEGIN FOR i IN 10..20 LOOP
+		EXECUTE format('CREATE TABLE part%s PARTITION OF trips FOR VALUES FROM (%1$s000) TO (%1$s999)', i); END LOOP; END $$`)
+	archive := filepath.Clean(m.DataDir) + ".dump"
+	dump(t, m, "--format=custom", "--table-and-children=trips", "--file", archive)
+	pgtest.Exec(t, m, "DROP TABLE trips")
+	if output, err := installation(t).Command("pg_restore", "--jobs=4", "--dbname", m.DSN, archive).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	expect(t, m, "freshet.listing('trips'::regclass, 'freshet') IS NOT NULL AND freshet.seal() <> 0 AND freshet.table_restored() IS NOT NULL", "true")
+}
