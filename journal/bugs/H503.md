@@ -16,7 +16,7 @@ The name is the mean of the two, so it changes with either. It is only ever comp
 None.
 
 ## Not done
-`inForceSQL` and `freshet.commit_waits` also compare a time with the postmaster's start. While the clock is behind that, a reload passes for none. No failure of theirs was staged.
+`inForceSQL` and `freshet.commit_waits` also compare a time with the postmaster's start. See [set-back-reload](set-back-reload.md).
 
 ## Test
 `TestACrashChangesStartedThoughTheClockHasBeenSetBack` failed before.

@@ -17,12 +17,18 @@ type synchrony struct {
 	proved bool
 	// inherited says that all this is from an earlier session.
 	inherited bool
+	// reread says that the session has taken a reload itself, and so has a later time than the postmaster.
+	reread bool
 	// lapsed says that evidence has run out since the last sample. Commits may not have waited meanwhile, even if they do again.
 	lapsed bool
 }
 
 // The flag is set if there has been no reload since the server started. After one, only freshet.commit_waits can tell.
-const inForceSQL = "pg_conf_load_time() <= pg_postmaster_start_time()"
+// A server reads its settings just before its start. A much earlier time is a reload's, by a clock that has been set back.
+const inForceSQL = "pg_postmaster_start_time() - pg_conf_load_time() BETWEEN '0' AND '5 s'"
+
+// reloadSpread is how long after the postmaster a session may take a reload, and have the two pass for one.
+const reloadSpread origin.ServerTime = 5_000_000
 
 func (s *synchrony) wantsEvidence() bool { return !s.proved && !s.empty }
 
@@ -38,7 +44,9 @@ func evidenceSQL(seesCommits bool) string {
 // saw takes each reading of the list.
 func (s *synchrony) saw(p positions) {
 	// A new session has the postmaster's time, and that reads the settings before any session does.
-	reloaded := p.loaded > s.loaded || p.loaded < s.loaded && !s.inherited
+	same := s.inherited && s.reread && p.loaded < s.loaded && s.loaded-p.loaded <= reloadSpread
+	reloaded := p.loaded != s.loaded && !same
+	s.reread = !s.inherited && (s.reread || reloaded && s.loaded != 0)
 	if reloaded && s.proved {
 		s.proved, s.lapsed = false, true
 	}

@@ -1,0 +1,75 @@
+package probe
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+)
+
+// setClockBack has each later reload dated as by a clock that has been set back by an hour.
+func setClockBack(t *testing.T, shard *shardtest.Shard) {
+	t.Helper()
+	now := pgtest.Value[string](t, shard.Primary(), "SELECT quote_literal(now())")
+	shard.Exec(`ALTER FUNCTION pg_catalog.pg_conf_load_time RENAME TO real_load_time;
+		CREATE FUNCTION pg_catalog.pg_conf_load_time() RETURNS timestamptz LANGUAGE sql STABLE
+			RETURN real_load_time() - CASE WHEN real_load_time() > ` + now + ` THEN interval '1 hour' ELSE '0' END`)
+}
+
+func TestAReloadIsDoubtedThoughTheClockHasBeenSetBack(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{})
+	setClockBack(t, shard)
+	shard.Exec(`DO $$ BEGIN EXECUTE replace(pg_get_functiondef('freshet.knows_commits_wait'::regproc), 'real_load_time', 'pg_conf_load_time'); END $$`)
+	present := open(t, shard, shard.Primary())
+	present.take(none)
+	stopCheckpointer(t, shard)
+	setSyncList(shard, "absent")
+	present.until("it has the list", listed)
+	shard.Exec("INSERT INTO trips VALUES (1)") // It returns, although there is no such standby.
+	if pgtest.Value[bool](t, shard.Primary(), "SELECT freshet.knows_commits_wait()") {
+		t.Error("a token would go by the list")
+	}
+	keepsDoubting(t, present)
+	keepsDoubting(t, open(t, shard, shard.Primary()))
+}
+
+func TestAReloadBetweenTwoSessionsIsDoubtedThoughTheClockHasBeenSetBack(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1})
+	setClockBack(t, shard)
+	shard.Exec(`ALTER FUNCTION pg_catalog.clock_timestamp RENAME TO real_clock;
+		CREATE FUNCTION pg_catalog.clock_timestamp() RETURNS timestamptz LANGUAGE sql RETURN real_clock() - interval '1 hour'`)
+	p := open(t, shard, shard.Primary())
+	p.until("it believes the list", believed)
+	p.Close()
+	stopCheckpointer(t, shard)
+	setSyncList(shard, "absent")
+	awaitList(t, shard, "absent")
+	keepsDoubting(t, p)
+}
+
+// The clock has caught up with a checkpoint from before the reload.
+func TestACheckpointFromBeforeTheClockWasSetBackIsNoEvidence(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1})
+	if pgtest.Value[bool](t, shard.Primary(), "SELECT freshet.wait_flag() IS NULL") {
+		t.Skip("this system does not show the flag")
+	}
+	setClockBack(t, shard)
+	resume := stopCheckpointer(t, shard)
+	setSyncList(shard, "absent")
+	awaitList(t, shard, "absent")
+	p := open(t, shard, shard.Primary())
+	p.take(none)
+	shard.Exec("ALTER SYSTEM SET synchronous_standby_names = ''")
+	resume()
+	shard.Exec("INSERT INTO trips VALUES (1)") // It returns, although there is no such standby.
+	var broken error
+	if believed(p.take(none)) {
+		broken = errors.New("the prober believes a list that commits do not wait for")
+	}
+	knownbug.Expect(t, "set-back-reload", broken)
+}
