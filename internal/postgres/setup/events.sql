@@ -84,6 +84,7 @@ BEGIN
     RETURN;
   END IF;
   PERFORM freshet.vet(freshet.cached_below()) WHERE TG_TAG = 'ALTER TABLE';
+  PERFORM freshet.follow_restore(TG_TAG);
   GET DIAGNOSTICS context = PG_CONTEXT;
   changed := freshet.made_way(context) || freshet.commanded(TG_TAG);
   IF changed <> '{}' THEN -- An application may make and drop a temporary table for each job.
@@ -94,7 +95,6 @@ BEGIN
   ELSIF changed <> '{}' THEN
     PERFORM freshet.await_admission() WHERE TG_TAG <> 'ALTER PUBLICATION';
     PERFORM freshet.vet_schema(changed) WHERE TG_TAG = 'ALTER SCHEMA';
-    PERFORM freshet.follow_restore(TG_TAG, changed);
     PERFORM freshet.publish(changed);
     PERFORM freshet.vet(changed);
     PERFORM freshet.refuse_conflicting_identity() WHERE TG_TAG = 'ALTER TABLE';
@@ -109,6 +109,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit 
 DECLARE
   cached  oid[];
   changed oid[];
+  part    text;
 BEGIN
   IF to_regnamespace('freshet') IS NULL OR NOT EXISTS (SELECT FROM pg_event_trigger_dropped_objects()
       WHERE NOT is_temporary AND object_type IN ('table', 'foreign table', 'table column', 'index', 'trigger')) THEN
@@ -124,9 +125,10 @@ BEGIN
   IF TG_TAG IN ('ALTER TABLE', 'DROP TRIGGER') OR EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE schema_name = 'freshet') THEN
     RETURN;
   END IF;
-  -- pg_restore --clean --table does not attach the partition again.
-  PERFORM freshet.note_restore() WHERE freshet.runs_a_dump() AND current_query() ~ 'DROP TABLE [^;]+[.][^;]+;[[:space:]]*$' AND EXISTS (
-    SELECT FROM pg_event_trigger_dropped_objects() WHERE object_type = 'publication relation' AND address_args = '{freshet_partitions}');
+  FOR part IN SELECT format('%I.%I', VARIADIC address_names) FROM pg_event_trigger_dropped_objects()
+      WHERE object_type = 'publication relation' AND address_args = '{freshet_partitions}' LOOP
+    INSERT INTO freshet.restorable VALUES (part) ON CONFLICT DO NOTHING;
+  END LOOP;
   cached := freshet.cached_relations();
   changed := ARRAY(SELECT DISTINCT root FROM pg_locks, coalesce(pg_partition_root(relation)::oid, relation) root
     WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock') AND root = ANY (cached));

@@ -131,7 +131,7 @@ $$;
 
 -- Whether the event triggers are to look at the present command. They do not while someone takes the schema apart.
 CREATE OR REPLACE FUNCTION freshet.is_followed() RETURNS boolean LANGUAGE sql
-  RETURN CASE WHEN num_nulls(to_regclass('freshet.keys'), to_regclass('freshet.admitted'), to_regclass('freshet.chores')) = 0 THEN NOT freshet.mending() ELSE false END;
+  RETURN CASE WHEN num_nulls(to_regclass('freshet.keys'), to_regclass('freshet.admitted'), to_regclass('freshet.chores'), to_regclass('freshet.restorable')) = 0 THEN NOT freshet.mending() ELSE false END;
 
 CREATE OR REPLACE FUNCTION freshet.follows_ddl() RETURNS boolean LANGUAGE sql STABLE
   RETURN EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet' AND evtenabled = 'A');
@@ -319,7 +319,9 @@ DECLARE
 BEGIN
   IF NOT freshet.is_followed() THEN
     RETURN;
-  ELSIF tag = 'ALTER SCHEMA' THEN
+  END IF;
+  PERFORM freshet.note_holders() WHERE tag IN ('ALTER SCHEMA', 'ALTER TABLE');
+  IF tag = 'ALTER SCHEMA' THEN
     PERFORM freshet.note_schemas();
     RETURN;
   ELSIF tag = 'CREATE INDEX' THEN

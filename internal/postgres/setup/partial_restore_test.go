@@ -2,10 +2,8 @@ package setup_test
 
 import (
 	"bytes"
-	"errors"
 	"testing"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -51,10 +49,9 @@ func TestANewPartitionUnderADumpsSettingsIsNoRestore(t *testing.T) {
 func TestAPartitionsDumpWithNoCommentsIsNoted(t *testing.T) {
 	t.Parallel()
 	m := startWithSchema(t, specOf(2), partitioned)
-	psql := installation(t).Command("psql", "-Xq", m.DSN)
-	psql.Stdin = bytes.NewReader(dump(t, m, "--table=early", "--no-comments"))
+	script := dump(t, m, "--table=early", "--no-comments")
 	pgtest.Exec(t, m, "DROP TABLE early")
-	shardtest.Must(t, psql.Run())
+	replay(t, m, script)
 	expect(t, m, "SELECT freshet.table_restored() IS NULL", "false")
 }
 
@@ -77,11 +74,7 @@ func TestAMigrationThatDropsAPartitionInADumpsWordsIsNoRestore(t *testing.T) {
 	t.Parallel()
 	m := startWithSchema(t, specOf(2), partitioned)
 	pgtest.Exec(t, m, "SET check_function_bodies = off; SET row_security = off; DROP TABLE public.early;")
-	var alarm error
-	if pgtest.Value[bool](t, m, "SELECT freshet.table_restored() IS NOT NULL") {
-		alarm = errors.New("every earlier token is lost")
-	}
-	knownbug.Expect(t, "V504", alarm)
+	expect(t, m, "SELECT freshet.table_restored() IS NULL", "true")
 }
 
 func TestAPartitionThatIsMadeFromItsSiblingsDumpIsNoRestore(t *testing.T) {

@@ -22,20 +22,85 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.runs_a_dump() RETURNS boolean LANGUAGE sql STABLE
   RETURN (current_setting('check_function_bodies'), current_setting('row_security')) = ('off', 'off');
 
--- Looks at a command that has changed some cached tables. A migration fills a table before it gives that the cached name,
--- or sets the old one aside in the same transaction. A restore makes it under that name.
-CREATE OR REPLACE FUNCTION freshet.follow_restore(tag text, changed oid[]) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- The names under which a dump would be restoring a partition: of those that were dropped, or attached under a dump's settings.
+-- Being unlogged, it is unknown to subscribers. After a crash, the birthmarks remain.
+CREATE UNLOGGED TABLE IF NOT EXISTS freshet.restorable (
+  name text COLLATE "C" PRIMARY KEY,
+  CONSTRAINT only_the_set_up_writes CHECK (has_schema_privilege('freshet', 'CREATE'))
+) WITH (vacuum_truncate = false);
+
+-- What precedes a command that may rename a table.
+CREATE OR REPLACE FUNCTION freshet.note_holders() RETURNS text
+LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+  SELECT set_config('freshet.holders', jsonb_object_agg(cached::regclass, cached)::text, true) FROM unnest(freshet.cached_relations()) cached
+$$;
+
+-- The cached names that this session has taken from their tables, each with its table and transaction. A forgery spares only its own table an alarm.
+CREATE OR REPLACE FUNCTION freshet.set_aside() RETURNS jsonb LANGUAGE sql STABLE
+  RETURN coalesce(nullif(current_setting('freshet.names_set_aside', true), ''), '{}')::jsonb;
+
+CREATE OR REPLACE FUNCTION freshet.follow_renames() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  cached regclass[] := freshet.cached_relations();
+  gone   jsonb      := (SELECT jsonb_object_agg(key, ARRAY[value, pg_current_xact_id()::text])
+    FROM jsonb_each_text(nullif(current_setting('freshet.holders', true), '')::jsonb) WHERE pg_table_is_visible(value::oid) IS NOT NULL AND value::oid <> ALL (cached));
 BEGIN
-  IF tag = 'CREATE TRIGGER' AND freshet.runs_a_dump() THEN
-    PERFORM freshet.note_restore();
-  ELSIF tag ^@ 'ALTER' THEN
-    PERFORM set_config('freshet.set_aside', 'on', true) FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
-    WHERE pubname = 'freshet' AND prrelid = ANY (changed) AND prrelid <> ALL (freshet.cached_relations());
-  ELSIF current_setting('freshet.set_aside', true) IS DISTINCT FROM 'on' AND EXISTS (
-      SELECT FROM pg_event_trigger_ddl_commands() JOIN freshet.keys k ON (classid, objid) = ('pg_class'::regclass, k.relation), freshet.shard, unnest(prefixes) mark
-      WHERE NOT command_tag ^@ 'ALTER' AND mark ^@ (k.prefix || ':@')) THEN -- The set-up found a table of that name.
-    PERFORM freshet.note_restore();
+  PERFORM set_config('freshet.names_set_aside', ((freshet.set_aside() || coalesce(gone, '{}')) - cached::text[])::text, false);
+END
+$$;
+
+-- A restore makes a table under the name of one that was cached. A migration fills its table before it gives that the name, or keeps the old one.
+CREATE OR REPLACE FUNCTION freshet.follow_creation(made regclass) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  aside jsonb;
+BEGIN
+  IF made = ANY (freshet.cached_relations()) THEN
+    aside := freshet.set_aside()->made::text;
+    PERFORM set_config('freshet.names_set_aside', (freshet.set_aside() - made::text)::text, false);
+    IF (aside->>1 = pg_current_xact_id()::text OR NOT freshet.runs_a_dump() AND EXISTS (SELECT FROM pg_class WHERE oid = (aside->>0)::oid)) IS NOT TRUE
+        AND EXISTS (SELECT FROM freshet.keys k, freshet.shard, unnest(prefixes) mark WHERE relation = made AND mark ^@ (k.prefix || ':@')) THEN -- The set-up found a table of that name.
+      PERFORM freshet.await_admission(), freshet.note_restore();
+    END IF;
+  -- A dump attaches a partition only after it has made it, if at all.
+  ELSIF freshet.runs_a_dump() AND EXISTS (SELECT FROM pg_class new, pg_class cached WHERE new.oid = made AND NOT new.relispartition
+      AND cached.oid = ANY (freshet.cached_relations()) AND pg_has_role(new.relowner, cached.relowner, 'MEMBER')) THEN
+    PERFORM freshet.restore_partition(made);
+  END IF;
+END
+$$;
+
+CREATE OR REPLACE FUNCTION freshet.restore_partition(part regclass) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+BEGIN
+  DELETE FROM freshet.restorable WHERE name = part::text;
+  IF FOUND THEN
+    PERFORM freshet.await_admission(), freshet.note_restore();
+  END IF;
+END
+$$;
+
+DROP FUNCTION IF EXISTS freshet.follow_restore(text, oid[]);
+
+-- Looks for a restore in the present command. A partition whose predecessor was not seen to go shows by the trigger that its dump brings.
+CREATE OR REPLACE FUNCTION freshet.follow_restore(tag text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+  IF tag ^@ 'ALTER' THEN
+    PERFORM freshet.follow_renames();
+  ELSE
+    PERFORM freshet.follow_creation(objid) FROM pg_event_trigger_ddl_commands()
+    WHERE classid = 'pg_class'::regclass AND object_type IN ('table', 'foreign table') AND NOT command_tag ^@ 'ALTER' AND schema_name <> 'pg_temp';
+  END IF;
+  IF NOT freshet.runs_a_dump() THEN
+    RETURN;
+  ELSIF tag = 'CREATE TRIGGER' THEN
+    PERFORM freshet.restore_partition(tgrelid) FROM pg_event_trigger_ddl_commands() JOIN pg_trigger t ON (t.tableoid, t.oid) = (classid, objid)
+    WHERE tgname = 'freshet_truncate' AND pg_partition_root(tgrelid) = ANY (freshet.cached_relations());
+  ELSIF tag = 'ALTER TABLE' AND EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE pg_partition_root(objid) = ANY (freshet.cached_relations())) THEN
+    INSERT INTO freshet.restorable SELECT inhrelid::regclass FROM pg_event_trigger_ddl_commands() JOIN pg_inherits i ON inhparent = objid
+    WHERE CASE WHEN age(i.xmin) <= 0 THEN freshet.is_own(i.xmin) END ON CONFLICT DO NOTHING;
   END IF;
 END
 $$;
