@@ -10,7 +10,7 @@ An independent tester (a model), on real processes.
 The only sign was a trigger of Freshet's that the dump brought, and `freshet.publish()` looked for it only on a listed table.
 
 ## Fix
-The event trigger also notes a partition that is attached in a session with a dump's settings. That comes before its rows.
+The event trigger also notes a table that a dump makes [under a dropped partition's name](V504.md). That comes before its rows.
 
 With no event trigger, nothing runs in that session. So each primary key now has a comment, its *birthmark*, with its table's name and oid. A dump carries that to a table with another oid.
 Nodes refuse such a table, and `freshet.publish()` notes the restore and renews the mark.
@@ -23,6 +23,8 @@ Nodes refuse such a table, and `freshet.publish()` notes the restore and renews 
 | Tell a whole database's restore by the parent's own mark | Built first. It missed [R501](R501.md). The mark now has the oid of `freshet.shard`. |
 
 ## Still open
+With event triggers, a partition whose predecessor was detached or renamed, or dropped before a crash, shows only by its trigger or its comment, as below.
+
 The comment comes after the rows. Until then a restored partition is like a new one that is being loaded, so a session that reads it is not told. To refuse every partition whose name is reused would end that, but would stop the whole table for those who recycle partitions.
 With no event triggers, a restore that leaves out the comment is not reported, unless it brings a whole table's triggers. That includes `pg_restore -t`, `--no-comments`, a key with a user's comment, and a dump that is older than the marks or than schema `freshet`.
 

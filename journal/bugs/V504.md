@@ -1,4 +1,4 @@
-# V504: Dropping a partition under a dump's settings gave LOST (partly open)
+# V504: Dropping a partition under a dump's settings gave LOST
 
 ## Found by
 An independent tester (a model), on real processes.
@@ -10,11 +10,14 @@ A session with pg_dump's header dropped an empty partition. Every earlier token 
 The fix of [R506](R506.md) took any such drop for the start of a restore.
 
 ## Fix
-The command must now also be spelled as a dump spells it, and end its query.
-A migration that does all that is the same as a restore so far, and `pg_restore -t` leaves no later sign. The false alarm was preferred to that silent loss.
+A first fix also asked for a dump's very words, which a migration can have too. No drop counts now. Its name is noted in `freshet.restorable`,
+and the restore is the `CREATE TABLE` of that name under a dump's settings. That also reports a partition that was dropped by hand, before its rows arrive.
+
+A setting of the session would have missed that case, and a comment would make drops in different tables wait for each other.
 
 ## Cost
-None.
+An unlogged row for each name that was dropped. A crash empties the table, and leaves the restore to the [birthmark](V406.md).
+An archived partition's dump now gives the alarm when its table is made, even if that is never attached.
 
 ## Test
-`TestANewPartitionUnderADumpsSettingsIsNoRestore` fails without the fix. `TestAMigrationThatDropsAPartitionInADumpsWordsIsNoRestore` is expected to fail.
+`TestAMigrationThatDropsAPartitionInADumpsWordsIsNoRestore` and `TestAPartitionsRestoreIsNotedBeforeItsRowsThoughItWasDroppedByHand` fail without the fix.
