@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/freshet/freshet/internal/client/dispatch"
+	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/model/token"
 )
@@ -51,6 +52,10 @@ func (s *Session) noting() *token.Noting {
 		return nil
 	}
 	return s.client.noting
+}
+
+func (s *Session) split(shard keyspace.Shard) bool {
+	return s.client != nil && s.client.dispatcher != nil && s.client.dispatcher.Split(shard)
 }
 
 // Token returns all that the session has to remember, as ASCII text that is safe in an HTTP

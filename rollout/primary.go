@@ -7,6 +7,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/token"
 )
 
 // The query may not follow a read from Freshet at once:
@@ -48,6 +51,11 @@ type primary struct {
 	runs     runs
 	nodes    nodes
 	securing inquiry[bool]
+	// split is as in token.Insides.
+	split func(keyspace.Shard) bool
+	// The last record was asked for at recordedAt, which only that question uses.
+	recording  inquiry[token.Part]
+	recordedAt time.Time
 	// noQuorum is its last word on that, which stands while it is down.
 	noQuorum atomic.Bool
 	// The nodes have said that no failover can lose the log of settled. Settling spaces such questions.

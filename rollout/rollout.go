@@ -72,6 +72,9 @@ func New(client *freshet.Client, options Options) (*Rollout, error) {
 	if len(options.Primaries) > 0 {
 		insides := token.InsidesFrom(freshet.WithSession(context.Background(), client.NewSession()))
 		insides.Noting.Start(func() keyspace.Badge { return r.primaries.shards[0].runs.last().badge })
+		for _, p := range r.primaries.shards {
+			p.split = insides.Split
+		}
 	}
 	return r, nil
 }

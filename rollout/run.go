@@ -101,7 +101,13 @@ func notSetUp(err error) bool {
 	return errors.As(err, &coded) && slices.Contains([]string{undefinedTable, undefinedFunction, undefinedSchema}, coded.SQLState())
 }
 
-var errTwoPrimaries = errors.New("its pool has lately led to two primaries, so the query may have run on the other; stop the old one")
+// alone fails if there is a sign of another primary. Nothing says which connection a query took, so neither can vouch for it.
+func (p *primary) alone() error {
+	if p.split != nil && p.split(keyspace.Shard(p.shard)) || p.runs.alternate() {
+		return fmt.Errorf("shard %d has lately had two primaries, so the query may have run on either; stop the old one", p.shard)
+	}
+	return nil
+}
 
 // present asks the primary now. It waits only briefly for one that has fallen silent.
 func (p *primary) present(ctx context.Context) (run, error) {
@@ -112,13 +118,10 @@ func (p *primary) present(ctx context.Context) (run, error) {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	now, err := p.running.since(ctx, time.Now())
-	if err == nil && p.runs.alternate() {
-		err = errTwoPrimaries
-	}
 	if err != nil {
 		return now, fmt.Errorf("ask the primary of shard %d what it has: %w", p.shard, err)
 	}
-	return now, nil
+	return now, p.alone()
 }
 
 func (r run) sameRun(other run) bool {

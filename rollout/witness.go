@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,7 +51,8 @@ func (s *session) witnessed(ctx context.Context, key string, query func(strayRep
 	// Nodes report no loss at a quorum's failover, which can discard a commit whose wait was cancelled.
 	securing, cancel := context.WithTimeout(ctx, spare(ctx, bound))
 	defer cancel()
-	if err := p.secure(securing, answered); err != nil {
+	// The nodes may have found a second primary while they were asked.
+	if err := cmp.Or(p.secure(securing, answered), p.alone()); err != nil {
 		return s.witnessByNodes(ctx, key, parts, err)
 	}
 	crowded := len(parts) > manyParts
@@ -58,8 +60,11 @@ func (s *session) witnessed(ctx context.Context, key string, query func(strayRep
 		replaced := part.Shard == present.routes.shard && !present.disowns(part)
 		return !part.Queried() || !replaced && !s.outlasted(ctx, key, part) && (!crowded || !s.overstayed(part))
 	}))
-	if !present.holdsOnlyADump() {
-		s.witnesses = []token.Part{present.witness()}
+	if present.holdsOnlyADump() {
+		return nil
+	}
+	if s.witnesses = []token.Part{present.witness()}; present.hasHistory && s.client.Stats().Nodes == 0 {
+		p.record(ctx, present)
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/freshet/freshet/internal/edge/wire"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/column"
+	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
 )
 
@@ -17,6 +18,7 @@ type frameState struct {
 	told    *placement.Map
 	cluster *placement.Cluster
 	warned  bool
+	split   *[]keyspace.Shard
 	// clock is the last reading that the client was sent.
 	clock clock.Instant
 	// table is that of the last get.
@@ -63,6 +65,7 @@ func (s *connection) announce() {
 		}
 		s.frames.told, s.frames.cluster = current, cluster
 	}
+	s.announceSplit()
 	if !s.frames.warned && (s.server.in(warning) || s.server.referral.begun.Load()) {
 		s.frames.warned = true
 		s.out.Buf = wire.AppendEmpty(s.out.Buf, wire.KindDrain)

@@ -31,6 +31,7 @@ import (
 	"github.com/freshet/freshet/internal/edge/meter"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/column"
+	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/reactor"
@@ -52,6 +53,8 @@ type Options struct {
 	Heard func(placement.NodeID) bool
 	// LostKeepers, if set, reports whether there is a shard none of whose keepers is heard.
 	LostKeepers func(now clock.Instant) bool
+	// Split, if set, returns the shards that have two primaries.
+	Split func(now clock.Instant) []keyspace.Shard
 	// AfterBatch, if set, is called after each batch of requests, so that what they made the
 	// cache send can leave together.
 	AfterBatch func()
@@ -110,6 +113,7 @@ type Server struct {
 
 	phase    atomic.Int32
 	stranded atomic.Bool
+	split    atomic.Pointer[[]keyspace.Shard]
 	referral referral
 	counters counters
 	gauge    gauge
@@ -320,6 +324,7 @@ func (s *Server) keepHouse() {
 		})
 		s.evictHoarders(now)
 		stranding.check(s, now)
+		s.reviewSplit(now)
 		s.mu.Lock()
 		busy := s.loops.balance(now, s.links)
 		s.mu.Unlock()

@@ -12,6 +12,7 @@ import (
 // describe is the keeper's feed.Describe.
 func (k *Keeper) describe(now clock.Instant) (protocol.Health, protocol.GuardState) {
 	health := protocol.Health{Proofs: k.proofs(now), ProofAge: now.Sub(k.stream.Proven().At), Stalling: k.stalls.recurring, Aside: k.pace.aside}
+	health.TwoPrimaries = k.ledger.TwoPrimaries()
 	switch {
 	case health.ProofAge > prober.CurrentLag:
 		health.Problem = k.problem(now)

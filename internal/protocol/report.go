@@ -34,6 +34,8 @@ type Health struct {
 	Aside bool
 	// Problem says what stands in the way of proofs or of the stream.
 	Problem string
+	// TwoPrimaries says that two members in service answer as primaries, whether or not that stops proofs.
+	TwoPrimaries bool `codec:"ignorable"`
 }
 
 // LogIdentity says which log a report's positions belong to.

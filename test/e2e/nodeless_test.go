@@ -9,7 +9,6 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/freshettest"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/rollout"
 )
@@ -165,13 +164,7 @@ func TestWithNoNodeACrashIsNoLoss(t *testing.T) {
 	sessions := a.sessions(s, 1)
 	s.Primary().Kill()
 	check(t, s.Primary().Start(t.Context()))
-	a.gets(s, "1 1", sessions[0])
-	var got string
-	eventually(t, func() (err error) {
-		got, _, err = a.read(s, sessions[1])
-		return err
-	})
-	knownbug.Expect(t, "nodeless-crash", knownbug.ByChance(complain(got == "1", "the reader got %s", got)))
+	a.gets(s, "1 1", sessions...)
 }
 
 func TestAQueryDoesNotHideARestoreThatNoEventTriggerSaw(t *testing.T) {

@@ -168,6 +168,11 @@ func (ks *Keepers) Behind(now clock.Instant) bool {
 // Silent reports whether no keeper has been heard for a second.
 func (ks *Keepers) Silent(now clock.Instant) bool { return now.Sub(ks.heardAt) > time.Second }
 
+// TwoPrimaries reports whether a keeper has said so in the last second.
+func (ks *Keepers) TwoPrimaries(now clock.Instant) bool {
+	return slices.ContainsFunc(ks.links, func(k *Link) bool { return k.twoPrimaries && now.Sub(k.reportedAt) <= time.Second })
+}
+
 // InTouch reports whether some keeper has lately reported.
 func (ks *Keepers) InTouch(now clock.Instant) bool {
 	return !ks.Silent(now) && slices.ContainsFunc(ks.links, func(k *Link) bool { return k.registered })
@@ -210,6 +215,7 @@ type Link struct {
 	// scoutAskedAt is the poll that asked for a scout's piece, until that or a later one is answered. If every
 	// poll asked, a node that is slow to take a piece would be sent the same keys again and again.
 	scoutAskedAt clock.Instant
+	twoPrimaries bool
 
 	// source is nil unless the keeper can feed on this node's history, from base to head.
 	source       *protocol.Source

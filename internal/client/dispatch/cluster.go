@@ -106,3 +106,15 @@ func (d *Dispatcher) rankViews() {
 		return n.main == nil && d.now-n.skew.sampled > rememberNodes && !slices.ContainsFunc(d.views, func(v *view) bool { return slices.Contains(v.nodes, n) })
 	})
 }
+
+// Split reports whether a node says that a shard has two primaries.
+func (d *Dispatcher) Split(shard keyspace.Shard) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, n := range d.nodes {
+		if n.main != nil && slices.Contains(n.main.split, shard) {
+			return true
+		}
+	}
+	return false
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/freshet/freshet/internal/client/link"
 	"github.com/freshet/freshet/internal/edge/wire"
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
 const (
@@ -38,6 +39,8 @@ type conn struct {
 	window window
 	// types is what the node has last said of each table's rows.
 	types map[string]typeID
+	// split has the shards that it has last said to have two primaries.
+	split []keyspace.Shard
 	// used says that since the last ping there has been a get, or one that might have come here.
 	used bool
 

@@ -106,6 +106,10 @@ func (r *receiver) handle(frame wire.Frame) error {
 		return err
 	case wire.KindTypes:
 		return r.noteTypes(frame.Body)
+	case wire.KindSplit:
+		var err error
+		r.conn.split, err = wire.ParseSplit(frame.Body)
+		return err
 	case wire.KindPong:
 		r.conn.ponged(r.now)
 		r.conn.node.load = wire.ParsePong(frame.Body)

@@ -60,6 +60,8 @@ const (
 	KindClock
 	// KindTypes describes a table's rows in the answers that follow.
 	KindTypes
+	// KindSplit lists the shards that have two primaries. It is sent on each change, and until then there are none.
+	KindSplit
 )
 
 const (

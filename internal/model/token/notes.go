@@ -253,6 +253,8 @@ func (h *holdings) takeNotes(text string) string {
 type Insides struct {
 	Session *Session
 	Noting  *Noting
+	// Split reports whether a node says that a shard has two primaries.
+	Split func(keyspace.Shard) bool
 }
 
 type insidesKey struct{}
