@@ -39,6 +39,8 @@ const (
 // CookieMiddleware is Middleware for browsers: it also keeps the session in cookies, so pages need
 // no script. Put it only in front of handlers that read or write.
 //
+// Without Options.CookieDomain, a domain's other hosts read strictly for a few seconds after a new position. So does another site's request that brings no cookies.
+//
 // Requests may overlap. Their responses can then be held for up to 50 ms, so that they share a cookie.
 // A browser's token of over 1 KB is left out of the response's header, unless the request had that header too.
 func (c *Client) CookieMiddleware(next http.Handler) http.Handler { return c.middleware(next, true) }
@@ -107,9 +109,13 @@ func (w *tokenWriter) replaceCookies(text string) {
 		moved = spare(outdated, carried)
 	}
 	var next batch
-	if unsaved := except(positions, carried); len(unsaved) > 0 {
-		if len(w.request.CookiesNamed(browserCookie)) == 0 {
-			w.setCookie(browserCookie, newBrowserName(), cookieLife)
+	unsaved := except(positions, carried)
+	if (len(unsaved) > 0 || w.astray) && len(w.request.CookiesNamed(browserCookie)) == 0 {
+		w.setCookie(browserCookie, newBrowserName(), cookieLife)
+	}
+	if len(unsaved) > 0 {
+		if len(except(unsaved, w.brought())) > 0 {
+			w.tellOtherHosts()
 		}
 		// A pile from before a loss was reported could bring that back.
 		next = piles.of(w.visit, strings.Join(reports, ",")).add(strings.Join(unsaved, ","), w.cookies)
@@ -121,6 +127,11 @@ func (w *tokenWriter) replaceCookies(text string) {
 	}
 	removals := except(slices.Concat(next.replaces, slices.Collect(maps.Keys(outdated))), slices.Collect(maps.Keys(cookies)))
 	w.removeCookies(removals)
+}
+
+// brought returns the parts that the handler got, as cookies spell them.
+func (w *tokenWriter) brought() []string {
+	return strings.Split(token.WithoutKeys(w.received.header), ",")
 }
 
 // removeCookies also removes the host's own of those names, which it has if they were set before Options.CookieDomain was.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/freshet/freshet/internal/model/token"
 )
@@ -50,6 +51,7 @@ func SessionFrom(ctx context.Context) *Session {
 //
 // The token names keys only in a response that no shared cache may keep, such as one with
 // Cache-Control: private. Otherwise it covers their whole shards. A response whose handler was told of a lost write is marked no-store.
+// If that has a status of 500 or more and the caller returns with the same loss, as behind a proxy's own error page, the next has 409.
 //
 // Middlewares nest: an inner one goes on with the outer one's session, and a token that the handler
 // puts in the response, as a reverse proxy does, is merged into the session. SessionFrom reads the
@@ -72,10 +74,13 @@ func (c *Client) middleware(next http.Handler, setsCookies bool) http.Handler {
 			http.Error(w, "malformed "+TokenHeader+" header", http.StatusBadRequest)
 			return
 		}
-		stamped := &tokenWriter{ResponseWriter: w, request: r, session: session, replaces: received, setsCookies: setsCookies}
+		stamped := &tokenWriter{ResponseWriter: w, request: r, session: session, replaces: received, setsCookies: setsCookies, began: time.Now()}
 		if setsCookies {
 			stamped.cookies, stamped.visit = session.takeCookies(r), piles.begin(r)
 			defer piles.end(stamped.visit)
+			if stamped.astray = mayLackCookies(r); stamped.astray {
+				session.readStrictly()
+			}
 		}
 		// The caller may have joined the report of a loss with a response that still had the lost part.
 		session.tokens().Return(token.Sent{}, "")
@@ -177,6 +182,11 @@ type tokenWriter struct {
 	cookies              map[string]string
 	visit                *visit
 	setsCookies, stamped bool
+	// astray says that it may have lacked some.
+	astray bool
+	began  time.Time
+	// lost names what the handler has been told of.
+	lost []string
 }
 
 func (w *tokenWriter) stamp() {
@@ -191,7 +201,7 @@ func (w *tokenWriter) stamp() {
 		w.session.tokens().Renew(func(note token.Part) bool { return w.cookies[noteCookie(note)] == partText(note) })
 	}
 	text := w.session.tokens().Carry().Text
-	if reportsLoss(w.received.header, text) && mayBeShared(w.request.Method, header) {
+	if w.lost = newReports(w.received.header, text); len(w.lost) > 0 && mayBeShared(w.request.Method, header) {
 		// Another user with the same token would take this response for their own, and drop the lost part untold.
 		maps.DeleteFunc(header, func(name string, _ []string) bool { return speaksToCDN(name) })
 		header.Set("Cache-Control", "no-store")
@@ -217,13 +227,16 @@ func (w *tokenWriter) stamp() {
 	header.Set(replacesHeader, digest(w.replaces))
 }
 
-// reportsLoss reports whether a response's token has the note of a report that its request's lacked.
-func reportsLoss(request, response string) bool {
+// newReports names the notes of reports that a response's token has, and its request's lacked.
+func newReports(request, response string) (names []string) {
 	parts, _ := token.Parse(nil, []byte(response)) // A session's own token is well formed.
-	return slices.ContainsFunc(parts, func(part token.Part) bool {
-		part.Key = nil // as in a cookie
-		return part.IsReport() && !strings.Contains(request, partText(part))
-	})
+	for _, part := range parts {
+		// A cookie has no key.
+		if part.Key = nil; part.IsReport() && !strings.Contains(request, partText(part)) {
+			names = append(names, noteCookie(part))
+		}
+	}
+	return names
 }
 
 // speaksToCDN reports whether a header overrides Cache-Control there.
@@ -261,7 +274,7 @@ func (w *tokenWriter) WriteHeader(status int) {
 			header.Set("Cache-Control", "no-store") // other callers could not follow it
 		}
 	}
-	w.ResponseWriter.WriteHeader(status)
+	w.ResponseWriter.WriteHeader(w.statusFor(status))
 }
 
 func redirects(status int) bool {

@@ -164,6 +164,7 @@ func TestAFirstVisitorsManyNamesDoNotLockItOut(t *testing.T) {
 	})
 }
 
+// The other host reads strictly, but without the position it cannot report a loss.
 func TestAWriteAtOneHostIsKnownAtAnotherWithNoOption(t *testing.T) {
 	b, want := newBrowser(""), positions(writtenLog, 0, 1, 1)
 	request := b.request()
@@ -173,18 +174,4 @@ func TestAWriteAtOneHostIsKnownAtAnotherWithNoOption(t *testing.T) {
 		missed = fmt.Errorf("the other host gets %q", b.token())
 	}
 	knownbug.Expect(t, "N504", missed)
-}
-
-func TestALossIsReportedOnceThoughAProxyDropsThatResponse(t *testing.T) {
-	b := newBrowser("")
-	b.receive(gaining(t, b.request(), positions(writtenLog, 0, 1, 1)))
-	new(freshet.Client).CookieMiddleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		session := token.InsidesFrom(r.Context()).Session
-		session.Forget(session.Begin(), nil)
-	})).ServeHTTP(httptest.NewRecorder(), b.request())
-	var repeated error
-	if next := gaining(t, b.request(), "").Header().Get(freshet.TokenHeader); next != "" {
-		repeated = fmt.Errorf("the next request still has %q", next)
-	}
-	knownbug.Expect(t, "N505", repeated)
 }

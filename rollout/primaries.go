@@ -28,6 +28,7 @@ func newPrimaries(all []Primary, lag time.Duration) *primaries {
 		p := &primary{shard: shard, ask: ask, turn: make(chan struct{}, 1), runs: runs{lag: lag}}
 		p.running = inquiry[run]{ask: p.askRun, timeout: bound}
 		p.securing = inquiry[bool]{ask: p.askQuorum, timeout: quorumTimeout}
+		p.flushing = inquiry[flush]{ask: p.askFlush, timeout: quorumTimeout}
 		p.recording = inquiry[token.Part]{ask: p.askRecord, timeout: quorumTimeout}
 		ps.shards = append(ps.shards, p)
 	}

@@ -47,10 +47,12 @@ type primary struct {
 	shard int
 	ask   Primary
 
-	running  inquiry[run]
-	runs     runs
-	nodes    nodes
-	securing inquiry[bool]
+	running   inquiry[run]
+	runs      runs
+	nodes     nodes
+	securing  inquiry[bool]
+	flushing  inquiry[flush]
+	lastFlush atomic.Pointer[flush]
 	// split is as in token.Insides.
 	split func(keyspace.Shard) bool
 	// The last record was asked for at recordedAt, which only that question uses.

@@ -184,7 +184,8 @@ func (r read[Answer]) queryFor(ctx context.Context, s *session, ahead bool) (Ans
 		return answer, err
 	}
 	// An unknown past needs no note until the session is to return to the replicas.
-	if ahead && (s.past != token.Unknown || server.heeded.Load()) {
+	// A query that does not ask has read the primary, and the session's next one may not.
+	if heeded := server.heeded.Load(); ahead && (s.past != token.Unknown || heeded) || !heeded && s.past == token.Noted {
 		s.note(token.FromPrimary)
 	}
 	if s.onReplica && (s.past == token.Noted || r.share.inUse()) {

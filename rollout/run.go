@@ -25,6 +25,7 @@ type run struct {
 	routes      routes
 	end         wal.Position
 	flushed     wal.LSN
+	snapshot    string
 	// It answered by at, and was a primary by began.
 	at, began time.Time
 	past
@@ -34,7 +35,7 @@ type run struct {
 const (
 	runSQL = `SELECT id, coalesce(badge, 0), (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint,
   ('x' || pg_walfile_name('0/1'))::bit(32)::bigint, (pg_current_wal_insert_lsn() - '0/0')::bigint, (pg_current_wal_flush_lsn() - '0/0')::bigint,
-  epoch, coalesce(freshet.database_id(), 0)::bigint, to_regproc('freshet.history') IS NOT NULL, %s::text
+  epoch, coalesce(freshet.database_id(), 0)::bigint, to_regproc('freshet.history') IS NOT NULL, %s::text, pg_current_snapshot()::text
 FROM freshet.shard LEFT JOIN freshet.badge b ON b.shard = id`
 
 	noHistorySQL = `json_build_object('Recovered', pg_last_wal_replay_lsn() IS NOT NULL,
@@ -75,12 +76,13 @@ func (p *primary) describe(ctx context.Context, withHistory bool) (run, error) {
 	var (
 		shard, badge, booted, timeline, end, flushed, epoch, database int64
 		hasHistory                                                    bool
+		snapshot                                                      string
 	)
 	source, text := noHistorySQL, "{}"
 	if withHistory {
 		source = "freshet.history()"
 	}
-	switch err := p.ask(ctx, fmt.Sprintf(runSQL, source), &shard, &badge, &booted, &timeline, &end, &flushed, &epoch, &database, &hasHistory, &text); {
+	switch err := p.ask(ctx, fmt.Sprintf(runSQL, source), &shard, &badge, &booted, &timeline, &end, &flushed, &epoch, &database, &hasHistory, &text, &snapshot); {
 	case err != nil:
 		return run{}, err
 	case int(shard) != p.shard:
@@ -89,6 +91,7 @@ func (p *primary) describe(ctx context.Context, withHistory bool) (run, error) {
 	now := run{
 		badge: keyspace.Badge(badge), incarnation: token.IncarnationOf(origin.ServerTime(booted)), database: token.Database(database), epoch: keyspace.Epoch(epoch),
 		end: wal.Position{Timeline: wal.Timeline(timeline), LSN: wal.LSN(max(end, flushed))}, flushed: wal.LSN(flushed), at: time.Now(), hasHistory: hasHistory,
+		snapshot: snapshot,
 	}
 	err := json.Unmarshal([]byte(text), &now.past)
 	now.began = now.at.Add(-max(now.Age, 0))

@@ -31,7 +31,6 @@ func (s *session) witnessed(ctx context.Context, key string, query func(strayRep
 	if err := query(before.mayTrailReplicas(s.share.lag)); err != nil {
 		return err
 	}
-	answered := time.Now()
 	parts, _ := token.Parse(nil, []byte(s.held.Text)) // A session's own token is well formed.
 	if !cached {
 		return s.judgeUnplaced(ctx, key, parts)
@@ -48,11 +47,14 @@ func (s *session) witnessed(ctx context.Context, key string, query func(strayRep
 	if err := s.judge(ctx, key, parts, present); err != nil {
 		return err
 	}
-	// Nodes report no loss at a quorum's failover, which can discard a commit whose wait was cancelled.
 	securing, cancel := context.WithTimeout(ctx, spare(ctx, bound))
 	defer cancel()
-	// The nodes may have found a second primary while they were asked.
-	if err := cmp.Or(p.secure(securing, answered), p.alone()); err != nil {
+	if present, err = p.awaitFlush(securing, present); err == nil {
+		// Nodes report no loss at a quorum's failover, which can discard a commit whose wait was cancelled.
+		err = p.secure(securing, present.at)
+	}
+	// They may have found a second primary while they were asked.
+	if err = cmp.Or(err, p.alone()); err != nil {
 		return s.witnessByNodes(ctx, key, parts, err)
 	}
 	crowded := len(parts) > manyParts

@@ -1,4 +1,4 @@
-# N504: Cookies did not reach another host, or come back with another site's `POST` (open with no option)
+# N504: Cookies did not reach another host, or come back with another site's `POST` (open for losses, and for other domains)
 
 ## Found by
 An independent tester (a model).
@@ -11,10 +11,19 @@ The cookies were for one host, and `SameSite=Lax`. Nothing changed that, and the
 
 ## Fix
 `Options.CookieDomain` names the hosts, which no default can know. Over HTTPS, also by `X-Forwarded-Proto`, cookies are `SameSite=None`. Browsers refuse that over plain HTTP.
-The tester's script uses plain HTTP and no option, so it still shows both.
+
+The defaults need no position, since a strict read reflects any write. A response with a new position sets an empty cookie for the whole domain, for 3 s, and other hosts read strictly on seeing it.
+So does a request from another site that brings no cookies.
+
+## Still open
+- Another host cannot report a loss without the position. To give it to the whole domain by default would hand it to hosts that are not the application's. The writer's own host still reports it.
+- No cookie crosses to another domain, and none can be set for a domain that a proxy hides, if there is no `Origin` or `Referer` either.
+  A user who has just written elsewhere then sends the same bytes as one who has not. Only strict reads for everyone would serve both, and on a lone primary each of those is a query.
 
 ## Cost
-None.
+Those sessions read strictly for up to 6 s. A response with a new position has up to three more cookies.
+If `Host` is a proxy's address, the writer's own host reads strictly too, for a browser's first 5 s.
 
 ## Test
-`TestCookiesReachADomainsOtherHostsAndComeBackFromOtherSites`. `TestAWriteAtOneHostIsKnownAtAnotherWithNoOption` is expected to fail.
+`TestADomainsOtherHostsReadStrictlyAfterAWriteAndGetNoPosition`, `TestAnotherSitesRequestWithNoCookiesReadsStrictly` and `TestCookiesReachADomainsOtherHostsAndComeBackFromOtherSites`.
+`TestAWriteAtOneHostIsKnownAtAnotherWithNoOption` is expected to fail.

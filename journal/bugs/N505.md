@@ -1,4 +1,4 @@
-# N505: Behind a proxy's own error page, `LOST` never ended (open)
+# N505: Behind a proxy's own error page, `LOST` never ended
 
 ## Found by
 An independent tester (a model).
@@ -10,10 +10,13 @@ A handler answered `ErrWriteLost` with 500, as the example did. Nginx put its ow
 Only that response takes the lost part out of the browser. The next request is the same as that of a user who was never told.
 
 ## Fix
-The example answers 409, and the manual says why. An application that answers as the tester's did still has the problem.
+The example answers 409. If a handler answers with 500 or more, and the same caller later brings the same loss, the middleware sends that second report with 409.
+
+To take the loss for reported would hide it from a user whose first response never came. To change the first status too would surprise programs that look for their own.
 
 ## Cost
-None.
+Such a user can see the proxy's page once for each process. A process remembers up to 16,384 reports. A proxy that also replaces 409 still drops them all.
 
 ## Test
-`TestALostWriteIsNoServerError`, in examples/trips. `TestALossIsReportedOnceThoughAProxyDropsThatResponse` is expected to fail.
+`TestALossEndsThoughAProxyReplacesServerErrors`, and `TestALostWriteIsNoServerError` in examples/trips.
+The first replaces an expected failure, which asked for the loss to leave a browser that had been sent nothing.

@@ -1,4 +1,4 @@
-# N509: A pool that reached two primaries hid a lost write (open until both have answered)
+# N509: A pool that reached two primaries hid a lost write (open while no node hears both)
 
 ## Found by
 An independent tester (a model).
@@ -10,12 +10,20 @@ After an asynchronous failover the old primary ran on, and one pool had connecti
 The query ran on one server, and the other vouched for the write. The nodes refused the shard, which a query must outlive.
 
 ## Fix
-Once a former run answers again, that shard's primary is not believed for 10 s. In four runs of the tester's script 0, 6, 0 and 11 reads were still wrong.
+While a keeper hears two members in service answer as primaries, nodes say so to their Go clients, in a frame of its own. Neither primary then vouches for a query, whose answer stands only if a node has the same one.
+That holds in a new process, for readers too, and while nodes serve beside an old primary that they ignore.
 
-Until a process has heard both, its questions get the same answers as from a healthy primary beside nodes that refuse. `rollout` cannot see which connection a query took. To refuse there too would end fallbacks for every writer.
+A first fix went by a process's memory: once a former run answers again, its shard's primary is not believed for 10 s. In four runs of the tester's script 0, 6, 0 and 11 reads were still wrong. It stays, for what no node hears.
+
+To go by the nodes' refusals would miss an old primary that has no commit of its own. To go by a difference from their row would refuse busy rows, and at a share of 0 every wrong decoding.
+
+## Still open
+No node runs, the old primary is unlisted, marked out or out of the keepers' reach, or the second one began to answer in the last few tenths of a second.
+A process that has heard only one then gets the same answers as from a healthy primary, and cannot see which connection a query took. To refuse there would leave no way back to SQL without nodes.
 
 ## Cost
-Sessions' queries of that shard need a node with the same row, until 10 s after the pool last changed sides.
+While a shard has two primaries, each query of a session there also takes a strict read, and is refused if they differ. Def741c's nodes send no such frame.
 
 ## Test
-`TestAPoolThatHasLedToTwoPrimariesVouchesForNothing`. `TestADeposedPrimaryDoesNotVouchBeforeItsSuccessorIsHeard` is expected to fail.
+`TestNoPrimaryVouchesForAQueryWhileTheNodesHearTwo`, whose six reads all gave an older row without the fix, and `TestAPoolThatHasLedToTwoPrimariesVouchesForNothing`.
+`TestADeposedPrimaryDoesNotVouchBeforeItsSuccessorIsHeard` is expected to fail.

@@ -1,0 +1,20 @@
+# N601: Under `rollout`, a session went back from a commit that was not yet flushed
+
+## Found by
+An independent tester (a model).
+
+## How it showed
+Another user wrote with `synchronous_commit = off`. A query showed that row, and Freshet then gave the older one to 39 of 40 sessions.
+
+## Cause
+The primary shows such a commit before it is flushed. Witnesses, proofs and the wait for a quorum all go by the flushed position.
+
+## Fix
+If the primary has log that is not flushed, a query's answer waits for `freshet.flushed()`, whose result is its witness. It does not if no transaction has ended since the last such wait, as beside a long statement.
+
+## Cost
+On a busy primary, a session's query takes another round trip and waits for the next flush. On a quiet PostgreSQL 16 that can be the WAL writer's next round, as for a token.
+After 2 s the answer needs a node with the same row. The set-up of format 2 has no such function, and keeps the bug.
+
+## Test
+`TestFreshetFollowsAQueryThatShowedAnUnflushedCommit`.

@@ -1,0 +1,57 @@
+package rollout
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// A primary shows a commit with synchronous_commit off before it has flushed it. Until then Freshet has the row from
+// before, and no witness covers the new one. So a query's answer waits for the flush.
+
+// flush says that a run had every commit of a snapshot on its disk, by some position.
+type flush struct {
+	incarnation token.Incarnation
+	snapshot    string
+	end         wal.LSN
+}
+
+const flushSQL = `SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint, pg_current_snapshot()::text, (freshet.flushed() - '0/0')::bigint`
+
+var errRestarted = errors.New("it has restarted")
+
+func (p *primary) askFlush(ctx context.Context) (f flush, _ error) {
+	var booted, end int64
+	if err := p.ask(ctx, flushSQL, &booted, &f.snapshot, &end); err != nil {
+		return f, err
+	}
+	f.incarnation, f.end = token.IncarnationOf(origin.ServerTime(booted)), wal.LSN(end)
+	p.lastFlush.Store(&f)
+	return f, nil
+}
+
+// awaitFlush returns an answer of the primary, with a flushed position that is past every commit which it showed then.
+func (p *primary) awaitFlush(ctx context.Context, r run) (run, error) {
+	// A long statement logs all the time, but shows nothing new.
+	last := p.lastFlush.Load()
+	if origin.PrimaryUpper(r.end.LSN) <= r.flushed || last != nil && last.incarnation == r.incarnation && last.snapshot == r.snapshot {
+		return r, nil
+	}
+	f, err := p.flushing.since(ctx, r.at)
+	switch {
+	case notSetUp(err): // That of format 2 cannot wait.
+		return r, nil
+	case err == nil && f.incarnation != r.incarnation:
+		err = errRestarted
+	}
+	if err != nil {
+		return r, fmt.Errorf("wait for the primary of shard %d to flush what a query may have shown: %w", p.shard, err)
+	}
+	r.flushed, r.end.LSN, r.at = f.end, max(r.end.LSN, f.end), time.Now()
+	return r, nil
+}
