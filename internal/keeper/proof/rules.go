@@ -85,7 +85,7 @@ const AstrayProblem = "it has log that the primary has lost; rebuild it, or stop
 // Witness reports whether a member's position counts towards a quorum.
 func (l *Ledger) Witness(i int) bool {
 	m := &l.members[i]
-	if !l.Leadership.OnHistory(i) || l.sameServer(i) >= 0 || l.Continuity.Adrift(i) {
+	if !l.Leadership.OnHistory(i) || l.sameServer(i) >= 0 || l.Continuity.Adrift(i) || l.Continuity.mayHoldTwinsLog(i) {
 		return false
 	}
 	// What a replica has received beyond the fork may be of either timeline.

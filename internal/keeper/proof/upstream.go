@@ -29,6 +29,24 @@ func (c *Continuity) mayHaveTwin(follower *Member) bool {
 	return false
 }
 
+// mayHoldTwinsLog reports whether a replica's position may stand for other records than the primary's:
+//
+//  1. A crashes. B is promoted out of reach, and C follows it. The two acknowledge a write.
+//  2. A is promoted again, with B's timeline and fork, and logs as much.
+//  3. A and C would prove that every write lies in A's log, where a scout finds none.
+func (c *Continuity) mayHoldTwinsLog(i int) bool {
+	m, history := &c.members[i], c.leadership.history
+	pastFork := m.History.Equal(history) && m.Held > history.Began()
+	if m.Primary || !pastFork || c.Verified(i) || c.leadership.Primary() < 0 {
+		return false
+	}
+	unheard := func(j int) bool {
+		other := &c.members[j]
+		return j != i && !c.leadership.IsPrimary(j) && (other.Sent < c.leadership.historyAt || other.outOfReach || other.silentSince != 0)
+	}
+	return c.count(unheard) > 0 && c.mayHaveTwin(m) && c.followsUnseen(i)
+}
+
 // mayFollowAnother reports whether a replica with a primary's history may have that from another member:
 //
 //  1. B is the primary, and A is its twin. C is promoted beside them, and is named.
