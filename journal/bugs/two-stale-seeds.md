@@ -1,4 +1,4 @@
-# two-stale-seeds: Two stale reads in the simulator, neither a bug of the product
+# two-stale-seeds: Two stale reads in the simulator, one of them the model's
 
 A search of about 170,000 seeds found both at 6f4d85c7, just after the fix of [woken-primary](woken-primary.md). That fix was suspected, and has no part in either.
 
@@ -13,4 +13,16 @@ It fails alike with audits off.
 2. The only node is killed. etcd is restored to before the naming, and C is taken off the list.
 3. The node starts, doubts the record, and hears A, which is the only member in service. It serves A.
 
-The manual assumes that with no trusted record, the configuration leads to the primary. A member that was marked out did show a later timeline, so a keeper could have refused. That was not built, and the simulator was not changed to avoid the history.
+This was first put down to the assumption that with no trusted record, the configuration leads to the primary. But the restored record still listed C among A's successors.
+
+### Fix
+A doubted record gives no proof, and is not believed again, while one of its successors has left the list and the server that it names has not. `freshet promoted`, a new promotion, or listing that server again ends it.
+A marked member's later timeline was the other evidence. It was not used, since that member need not answer.
+
+A snapshot from before C was listed has no such trace, and looks like any restart of etcd and all nodes. def741c's assumption about a restored etcd covers that, unchanged.
+
+### Cost
+An operator who removes a replica while etcd and all nodes are down must run `freshet promoted`. Marking it out needs no more than before.
+
+### Test
+`TestAPrimaryThatLeavesTheListWhileEtcdIsRestoredLeavesNoStaleRow` failed before.

@@ -97,7 +97,7 @@ func (n namer) mayName(i int) bool {
 	contests := func(j int) bool {
 		return twin(j) || n.Rival(j) || n.Continuity.Reverted(j) || j != i && n.Leadership.Apart(j) && !follows(j)
 	}
-	alone := n.allCurrent() && (n.leadsAlone(i) && n.count(contests) == 0 || n.hasWonAfterAll(i))
+	alone := n.allCurrent() && n.Leadership.vanished() == "" && (n.leadsAlone(i) && n.count(contests) == 0 || n.hasWonAfterAll(i))
 	return alone && (r.Server == "" || r.Ordered && i == n.Leadership.named() || i == n.Leadership.NamedPrimary() || n.succeeds(i))
 }
 

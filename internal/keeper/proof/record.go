@@ -153,7 +153,7 @@ func (l *Leadership) CompanyProblem() string {
 	if l.record.Believed() || !l.accompanied(origin.Watched) {
 		return ""
 	}
-	return "nodes with another etcd or etcd.prefix use this shard, so these name no primary, and reads need an answer from every member; " +
+	return "nodes with another etcd or etcd.prefix use this shard, or a node with none, so these name no primary, and reads need an answer from every member; " +
 		"stop those nodes, or give them the same etcd"
 }
 
@@ -208,6 +208,9 @@ func (l *Leadership) recordProblem() string {
 	if l.shard.Patroni != nil && !r.Believed() {
 		return cmp.Or(l.CompanyProblem(), unconfirmedProblem)
 	}
+	if server := l.vanished(); server != "" {
+		return fmt.Sprintf(vanishedProblem, server)
+	}
 	if l.awaitsRecord() && !flaw.On(flaw.Record) {
 		return fmt.Sprintf("no primary of timeline %d is on record yet; if this lasts, see that etcd answers, and run freshet promoted for the member that is the primary", l.history.Timeline)
 	}
@@ -218,6 +221,27 @@ func (l *Leadership) recordProblem() string {
 		"bring it back, or see that it has stopped and run freshet promoted for the member that is the primary"+MayHoldWrites,
 		l.describe(r.Server), r.History.Timeline, l.history.Timeline)
 }
+
+// vanished returns a successor of a doubted record that has left the list, if the named server has not:
+//
+//  1. B is promoted, is named, and takes a write. A runs on.
+//  2. While no node runs, etcd is restored to before that, and B is taken off the list.
+//  3. Every member answers, and A is the only primary among them.
+//
+// Under Patroni, its own addresses must answer for the list.
+func (l *Leadership) vanished() string {
+	r := &l.record
+	if !r.Doubted || r.Ordered || l.shard.Patroni != nil || l.listed(r.Server) < 0 {
+		return ""
+	}
+	if i := slices.IndexFunc(r.Successors, func(server string) bool { return l.listed(server) < 0 }); i >= 0 {
+		return r.Successors[i]
+	}
+	return ""
+}
+
+const vanishedProblem = "the record of the primary is in doubt, and %s, which is no longer listed, may have been promoted; " +
+	"list it again, or run freshet promoted for the member that is the primary"
 
 // awaitsRecord reports whether the history has gone past the record's, and no primary of it is seen to take writes.
 // It may be given up yet, and a session that had read on it would then be told of a loss.
