@@ -29,15 +29,24 @@ func TestProofsGoOnBesideADeposedPrimarysWritesOnlyWhileItsKeysAreKnown(t *testi
 	}
 }
 
+func TestAWokenPrimaryStopsNoKey(t *testing.T) {
+	s := newSealed(t, config.AcksPrimary)
+	s.failOver(t)
+	s.silent[a], s.samples[a].UnwrittenSince, s.samples[a].Dispute = false, 100, &origin.Dispute{Keys: []string{"t:1"}}
+	var broken error
+	if s.passProving(t, true); s.ledger.Disputed().Has("t:1") {
+		broken = errors.New("the key of its lost write is refused")
+	}
+	knownbug.Expect(t, "woken-primary", broken)
+}
+
 func TestNewProofsCoverAWokenPrimarysKeysAsSoonAsItHasStopped(t *testing.T) {
 	s := newSealed(t, config.AcksPrimary)
 	s.failOver(t)
 	s.silent[a], s.samples[a].UnwrittenSince, s.samples[a].Dispute = false, 100, &origin.Dispute{Keys: []string{"t:1"}}
 	s.passProving(t, true)
 	s.silent[a] = true
-	var broken error
 	if s.pass(time.Second); s.ledger.Disputed().Has("t:1") {
-		broken = errors.New("the key is still refused")
+		t.Error("the key is still refused")
 	}
-	knownbug.Expect(t, "woken-primary", broken)
 }

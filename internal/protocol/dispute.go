@@ -22,14 +22,14 @@ func (d Disputed) Has(key string) bool {
 	return found
 }
 
-// Disputes keeps each key for as long as a proof that leaves it out can be in use.
+// Disputes keeps each key until a newer proof has settled it, or none that leaves it out can be in use.
 type Disputes struct {
 	Keys    Disputed
 	notedAt map[string]clock.Instant
 }
 
-// Note takes the keys that are disputed now, and reports whether Keys has changed.
-func (d *Disputes) Note(now clock.Instant, keys []string) (changed bool) {
+// Note takes the keys that are disputed now, and an instant since which a proof has covered all others. It reports whether Keys has changed.
+func (d *Disputes) Note(now, settled clock.Instant, keys []string) (changed bool) {
 	if len(keys)+len(d.Keys) == 0 {
 		return false
 	} else if d.notedAt == nil {
@@ -39,7 +39,7 @@ func (d *Disputes) Note(now clock.Instant, keys []string) (changed bool) {
 		changed = changed || !d.Keys.Has(key)
 		d.notedAt[strings.Clone(key)] = now
 	}
-	maps.DeleteFunc(d.notedAt, func(_ string, at clock.Instant) bool { return now.Sub(at) >= Bound })
+	maps.DeleteFunc(d.notedAt, func(_ string, at clock.Instant) bool { return at < settled || now.Sub(at) >= Bound })
 	if !changed && len(d.notedAt) == len(d.Keys) {
 		return false
 	}

@@ -24,7 +24,8 @@ A deposed primary with any write past the fork counts as a second primary. [Its 
 
 ## Fix
 No write is excused. The first audit of a deposed primary names the keys of its writes past the fork, as a scout would. Only those keys are refused, since the new primary has every acknowledged write of any other.
-The keys go with every report, and keepers and nodes keep each for 2 s more, which is as long as a proof lasts. A node of def741c discards such a report, and refuses the shard as before.
+The keys go with every report, and keepers and nodes keep each until a newer proof covers it, or for the 2 s that a proof lasts.
+A node also waits for the word of the keeper that named the key, since the other may not reach that primary. At first both kept every key for 2 s, which added 4 s to its refusal. A node of def741c discards such a report, and refuses the shard as before.
 
 The whole shard is still refused after any later write, DDL, or over 256 keys, under `acks: quorum`, for any but the last primary, and without scouts.
 The first version also spared a quorum's old primary, which failed `TestWritesThatADeposedPrimaryAcknowledgedAreALoss`. The next asked for a silence before the audit, and missed short freezes.
@@ -42,8 +43,8 @@ The refusals of those keys alone can exceed the bench's limit. These are three a
 | 354abfa6 | Passed once. Twice one key was refused in the first 10 s. | 1.82%, 3.39%, 1.61% | 0.631, 1.152, 0.573 | 98.07%, 97.67%, 98.16% |
 | 9fd8f980 | Passed twice. Once 0.136% were refused from 60 to 90 s: 3,817 reads of such keys. | 1.72%, 1.76%, 1.72% | 0.615, 0.615, 0.595 | 98.14%, 98.13%, 98.14% |
 
-To serve them would hide a write that a server in plain sight has acknowledged. The 4 s could be cut, by sending each key with its age. That was not tried.
+To serve them would hide a write that a server in plain sight has acknowledged. So a run still fails if one of those keys is hot enough for the 5 s in which the bench leaves that server running.
 
 ## Test
-`TestAWokenPrimaryStopsOnlyTheKeysOfItsEarlierWrites` failed before. `TestNewProofsCoverAWokenPrimarysKeysAsSoonAsItHasStopped` is expected to fail. `TestAFirstAuditNamesEveryWrittenKeyOrFails` has the limits.
+`TestAWokenPrimaryStopsOnlyTheKeysOfItsEarlierWrites` failed before. So did `TestNewProofsCoverAWokenPrimarysKeysAsSoonAsItHasStopped` and `TestAWokenPrimarysKeyIsRefusedJustWhileEitherKeeperReachesIt`. `TestAWokenPrimaryStopsNoKey` is expected to fail. `TestAFirstAuditNamesEveryWrittenKeyOrFails` has the limits.
 The simulator now models audits, and has `TestAWokenPrimaryStopsTheKeyOfItsLostWriteAndNoOther`.

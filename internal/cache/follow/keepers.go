@@ -212,6 +212,7 @@ type Link struct {
 	doubts     []origin.Doubt
 	told       telling
 	stream     streamSeen
+	dispute    dispute
 	// scoutAskedAt is the poll that asked for a scout's piece, until that or a later one is answered. If every
 	// poll asked, a node that is slow to take a piece would be sent the same keys again and again.
 	scoutAskedAt clock.Instant

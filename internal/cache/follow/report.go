@@ -12,13 +12,10 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 		ks.flowedAt = now
 	}
 	k.pulse.measure(now, report.Polled)
-	if ks.disputes.Note(now, report.Disputed) {
-		ks.shard.next.Disputed = ks.disputes.Keys
-		ks.shard.publish()
-	}
+	ks.noteDisputes(now, k, report)
 	ks.noteLapse(now, k, report)
 	*k = Link{
-		ID: k.ID, Heard: k.Heard, follow: k.follow, pulse: k.pulse, told: k.told, stream: k.stream, scoutAskedAt: k.scoutAskedAt,
+		ID: k.ID, Heard: k.Heard, follow: k.follow, pulse: k.pulse, told: k.told, stream: k.stream, scoutAskedAt: k.scoutAskedAt, dispute: k.dispute,
 		reportedAt: now, registered: report.Registered, guard: report.Guard, budget: report.Budget, problem: report.Problem,
 		drops: report.Drops, proofs: report.Proofs, stalling: report.Stalling, aside: report.Aside, doubts: report.Doubts, defined: report.Defined,
 		twoPrimaries: report.TwoPrimaries,

@@ -25,7 +25,7 @@ func (l *Ledger) noteDisputes() {
 			keys = append(keys, l.members[i].Dispute.Keys...)
 		}
 	}
-	l.disputes.Note(l.now, keys)
+	l.disputes.Note(l.now, l.Newest().At, keys)
 }
 
 // missesKeys reports whether a member's dispute may be incomplete. Its keys may be others under the primary's catalog. And only
