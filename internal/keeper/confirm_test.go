@@ -40,8 +40,11 @@ func TestAFillThatWaitsForASlowProbeIsNotRepeated(t *testing.T) {
 
 func TestAFillThatNoProbeConfirmsIsRepeated(t *testing.T) {
 	d := filledButUnconfirmed(t)
-	d.pass(guard.ConfirmTime + 200*time.Millisecond)
-	d.silent[0] = false
+	d.silent[1] = true
+	if d.pass(guard.ConfirmTime + 200*time.Millisecond); d.served("trips:1") {
+		t.Error("the key was served")
+	}
+	d.silent[0], d.silent[1] = false, false
 	if d.pass(time.Second); len(d.lives) < 2 {
 		t.Error("the key was not leased again")
 	}

@@ -39,7 +39,7 @@ func (k *Keeper) Probed(now clock.Instant, member int, sample origin.Sample) {
 // ProbeFailed takes the failure of a probe.
 func (k *Keeper) ProbeFailed(now clock.Instant, member int, err error) {
 	k.prober.ProbeFailed(now, member, err)
-	k.guard.LoseLocks(member)
+	k.guard.Disconnected(now, member)
 }
 
 // Redialed takes the outcome of Redial: see prober.Prober.Redialed.

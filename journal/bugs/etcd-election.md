@@ -14,7 +14,19 @@ Every failover's first fill would then wait that much longer. Failovers are the 
 ## The bench
 `tramline-zone.yaml` with `--async` allows no refusal of a read that is due before its first zone dies, and often has one. A shortened copy, with each such error printed, had 7 in three runs at scale 0.8, and none in three at 0.4.
 All 7 were sent in the last 4 ms before the fault. Four were on a shard that lost a replica, and waited for etcd. Three were on the shard that lost its primary, and found no keeper that could spend the limit.
-Each gave up after 1 s. So that limit can still fail.
+Each gave up after 1 s.
+
+## Fix, for the misses that are under way
+They needed the lost member or etcd twice.
+
+- A keeper forgot a member's lock as soon as its connection failed. It now believes in it to the end of its term, as it does a silent member's, unless it has no other lock. Whoever takes the lock waits out that term anyway.
+- A fill waited for a proof from after it. If that is 150 ms late, its replica's own later answer now confirms it, provided that the replica is verified and the fill lies within the known run's log. If that replica has failed, the key is leased again.
+
+The first version lacked the second lease, and failed 4 of 20 seeds for one of the three members. A primary's fill still needs a proof.
+
+## Cost
+A few more fills when a member dies.
 
 ## Test
+`TestAMissThatIsUnderWayOutlivesAMemberAndEtcdsLeader` failed before. `TestAFillThatNoProbeConfirmsIsRepeated` now silences the replica too, since its answer would confirm the fill.
 Expected to fail: `TestMissesGoOnWhileAMemberIsLostAndEtcdElectsALeader`.

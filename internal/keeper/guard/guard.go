@@ -116,8 +116,11 @@ func (gd *Guard) LocksFor(now clock.Instant, member int) origin.Locks {
 	return gd.rights.locksFor(now, member)
 }
 
-// LoseLocks forgets a member's locks, when its connection has failed or is told to give them up.
+// LoseLocks forgets a member's locks, when its connection is told to give them up.
 func (gd *Guard) LoseLocks(member int) { gd.rights.lose(member) }
+
+// Disconnected says that a member's connection has failed, and its locks have ended with it.
+func (gd *Guard) Disconnected(now clock.Instant, member int) { gd.rights.disconnect(now, member) }
 
 // Probed takes the answer of a member in service, once the ledger has it.
 func (gd *Guard) Probed(now clock.Instant, member int, sample *origin.Sample) {

@@ -27,6 +27,8 @@ const (
 	slowProbe = 50 * time.Millisecond
 	// ConfirmTime is how long a fill waits for the probes that release it.
 	ConfirmTime = time.Second
+	// proofPatience is how much of that it waits for a proof, before its own member's answer or failure decides.
+	proofPatience = 150 * time.Millisecond
 	// mostUnconfirmedBytes is how much of such rows a guard holds before it leases no more.
 	mostUnconfirmedBytes = 16 << 20
 )
@@ -320,7 +322,7 @@ func (gd *Guard) confirm(now clock.Instant, g *grant) bool {
 	} else if gd.releases(g) {
 		gd.publish(now, g)
 		return true
-	} else if gd.outrunsPrimary(g) {
+	} else if gd.outrunsPrimary(g) || gd.proofOverdue(now, g) && m.Sent < g.filledAt && gd.prober.Err(g.member) != nil {
 		gd.discard(g)
 		return true
 	}
@@ -339,7 +341,7 @@ func (gd *Guard) confirm(now clock.Instant, g *grant) bool {
 		// The bound lies in log that no commit has had a reason to flush.
 		gd.prober.ForceRecordAtMostEvery(now, prober.ForceInterval)
 	}
-	if !durable || !gd.ofItsRun(g) || gd.ledger.Newest().At < g.filledAt {
+	if !durable || !gd.ofItsRun(g) || gd.ledger.Newest().At < g.filledAt && !gd.replicaVouches(now, g) {
 		return false
 	}
 	if g.lastCommit = lastCommit; g.lease.Primary && kept < upper {
@@ -347,6 +349,21 @@ func (gd *Guard) confirm(now clock.Instant, g *grant) bool {
 	}
 	gd.publish(now, g)
 	return true
+}
+
+func (gd *Guard) proofOverdue(now clock.Instant, g *grant) bool {
+	return gd.ledger.Newest().At < g.filledAt && now.Sub(g.filledAt) >= proofPatience
+}
+
+// replicaVouches reports whether a replica's own later answer may confirm its fill, now that the proof is overdue. That may need
+// a dead primary, or an election in etcd. The fill is as fresh as its basis either way, and the answer shows whose log it is of.
+func (gd *Guard) replicaVouches(now clock.Instant, g *grant) bool {
+	m, c := gd.ledger.Member(g.member), &gd.ledger.Continuity
+	if !gd.proofOverdue(now, g) || g.lease.Primary || m.Sent < g.filledAt || m.Started != g.run || len(gd.config.FormerLists) > 0 {
+		return false
+	}
+	follows := gd.ledger.Leadership.IsReplica(g.member) && m.History.Equal(gd.ledger.Leadership.History()) && c.Verified(g.member) && !c.Adrift(g.member)
+	return follows && origin.LastWhole(g.fill.Upper) <= c.Owned() && gd.ledger.Problem() == ""
 }
 
 // outrunsPrimary reports whether a replica's fill is of log that the primary did not have even afterwards:

@@ -73,6 +73,8 @@ type rights struct {
 type share struct {
 	allowance
 	locks []lock
+	// broken marks the members whose connection has failed since they last reported the lock.
+	broken []bool
 	// holding says that enough locks are believed in, and spending that they have been
 	// for long enough.
 	holding, spending bool
@@ -90,7 +92,7 @@ type lock struct{ since, until clock.Instant }
 func newRights(now clock.Instant, members, rank int) rights {
 	g := rights{retryAt: make([]clock.Instant, members), settingsAt: now, offerWait: offerAfter}
 	for i := range g.shares {
-		g.shares[i].locks = make([]lock, members)
+		g.shares[i].locks, g.shares[i].broken = make([]lock, members), make([]bool, members)
 		if i != rank {
 			g.shares[i].abstain(now, time.Duration(max(1, rank))*shortPatience)
 		}
@@ -118,19 +120,37 @@ func (s *share) abstain(now clock.Instant, d time.Duration) {
 
 func (g *rights) observe(member int, sent, received clock.Instant, sample *origin.Sample) {
 	for i := range g.shares {
-		l := &g.shares[i].locks[member]
+		l, broken := &g.shares[i].locks[member], g.shares[i].broken[member]
+		g.shares[i].broken[member] = false
 		if !sample.Locked[i] || received < g.shares[i].abstainUntil {
 			*l = lock{}
 			continue
 		}
-		if sample.LockedAnew[i] || l.since == 0 {
+		if sample.LockedAnew[i] || l.since == 0 || broken {
 			l.since = received
 		}
 		l.until = sent.Add(LockTerm)
 	}
 }
 
-// lose forgets a member's locks, which end with the connection.
+// disconnect lets a member's locks run to the end of their terms, as a silent one's do. Whoever takes them waits out a Handover, and
+// the misses under way need not wait for etcd. A keeper that has no other lock gives way at once.
+func (g *rights) disconnect(now clock.Instant, member int) {
+	for i := range g.shares {
+		s, others := &g.shares[i], false
+		s.broken[member] = true
+		for j, l := range s.locks {
+			others = others || now < l.until && !s.broken[j]
+		}
+		for j, l := range s.locks {
+			if s.broken[j] && (!others || now >= l.until) {
+				s.locks[j] = lock{}
+			}
+		}
+	}
+}
+
+// lose forgets a member's locks.
 func (g *rights) lose(member int) {
 	for i := range g.shares {
 		g.shares[i].locks[member] = lock{}
