@@ -122,7 +122,7 @@ func Join(ctx context.Context, options Options) (*Cluster, error) {
 		if err := c.findMembers(ctx); err != nil {
 			return nil, err
 		}
-		c.state.apply(0, put(specKey, c.file.spec), put(nodeKey(c.self), c.wish))
+		c.state.apply(0, put(specKey, c.file.spec), put(nodeKey(c.self), c.wish), put(homeKey, kept{}.nextHome()))
 		return c, nil
 	}
 

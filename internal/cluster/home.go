@@ -34,7 +34,7 @@ var ErrMoved = errors.New("the cluster has moved to another etcd; give this file
 var errAwaited = errors.New("may still use an earlier etcd; reload them with this one's endpoints, " +
 	"or make sure that they have stopped and run freshet stopped with their names")
 
-// home is the value of homeKey. A cluster that has never moved has none.
+// home is the value of homeKey. A cluster that has never moved has none, and each run of a single node has its own.
 type home struct {
 	ID placement.HomeID `json:"id,omitempty"`
 	// Former lists the homes that this one has replaced, the latest last.

@@ -58,9 +58,6 @@ func (r *runner) WriteRecord(next protocol.Record) {
 
 // company tells a member which record this keeper goes by, and returns what it shows of others. It comes before the keeper gets a sample.
 func (r *runner) company(ctx context.Context, claim *probe.Claim, prober *probe.Prober) (origin.Company, error) {
-	if r.node.config.Load().Etcd == nil {
-		return origin.Alone, nil
-	}
 	homes := r.node.cluster.Homes()
 	company, err := claim.Exchange(ctx, prober, homes.IDs, r.record().Believed() && homes.InForce)
 	if company != origin.Alone {

@@ -22,7 +22,8 @@ No keeper may have noted the primary's end, because none ran, or etcd was down f
 1. B is unlisted or out of reach. A dies, and B is promoted.
 2. B is split off and promoted. A takes writes for an hour more, in the keepers' sight, and is then restarted together with them.
 
-The second must not be admitted, so the first needs `freshet promoted`. A note every 2 s would tell them apart, at the price of a steady stream of writes to etcd. That was not built.
+The second must not be admitted, so the first needs `freshet promoted`. A note every 2 s would tell these two apart, at the price of a steady stream of writes to etcd.
+It would not help if no node ran, which is the usual way to miss a primary's end: the second history then needs only that the nodes stop before B is split off. Both leave the same last note, and a B that forks after it.
 
 ## Test
 `TestAStandbyThatIsListedLongAfterItsFailoverIsAdmitted` and `TestAStandbyThatIsListedAfterItsFailoverAndTheNodesRestartIsAdmitted` failed before. `TestAStandbyThatIsListedAfterAFailoverThatNoNodeSawIsAdmitted` is expected to fail.

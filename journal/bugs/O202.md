@@ -26,6 +26,8 @@ No record comes to be believed beside another home's keepers. A session looks ju
 | Only the locks | A node that is no keeper holds none, and may become one after the cut. |
 | A second cluster refuses all reads | It is right while every member answers, and a roll would stop at its first node. |
 
+A node without etcd neither looked nor took a lock, so it could admit a primary beside a cluster that reached only the old one. Each of its runs now has a home of its own.
+
 At first the home was part of the view, and a test showed that the loss of etcd's data then disturbed every node's view.
 
 ## What is left
@@ -37,7 +39,8 @@ If it reaches only the old primary, its reads are stale. That was shown on real 
 1. B has died meanwhile. Reads must go on, as they must when a primary restarts while a replica is down.
 2. A second cluster has started, has lost A, and has admitted B.
 
-Their etcd and A answer alike in both, since the second cluster's locks ended with its sessions, and nodes write nothing to the store. So the manual assumes one cluster.
+Their etcd and A answer alike in both, since the second cluster's locks ended with its sessions, and nodes write nothing to the store. To refuse in both would stop a shard for a dead replica, which the manual promises not to do.
+The second cluster cannot refuse instead: it sees what the first cluster of any store sees. It stays a known issue.
 
 ## Cost
 After etcd is emptied or replaced out of reach, a dead node holds up failovers until `freshet stopped`. A new cluster no longer admits a promotion beside a silent member.
@@ -45,4 +48,5 @@ A keeper's new connection makes one more query, and so does each probe while its
 
 ## Test
 `cluster/home_test.go`, and `TestANodeThatRestartsWithAnotherPrefixAdmitsNoPrimaryBehindTheOthersBack` on real processes. All but the test of a second address of one etcd failed before.
+`TestANodeWithoutEtcdAdmitsNoPrimaryBehindAClustersBack` failed before that node had a home.
 `TestAClusterThatWasCutOffNoticesThatAnotherHasAdmittedAPrimary` shows what is left.

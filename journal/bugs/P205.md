@@ -24,7 +24,7 @@ To match the receiver's host with a member's would show the relay, but not end t
 1. The primary dies. The replicas answer, and a quorum's reads must go on.
 2. The primary is cut off from the keepers and the replicas. A clone connects, and acknowledges a commit.
 
-The keepers get the same answers in both, and to refuse would take from `acks: quorum` all that it gives. So the manual assumes that the declaration stays true while no keeper reaches the primary.
+The keepers get the same answers in both, and to refuse would take from `acks: quorum` all that it gives. The primary cannot refuse instead, since no trigger learns who acknowledges a commit. It stays a known issue.
 
 ## Test
 `TestAQuorumEndsAtTheFirstSightOfWhatMayAcknowledgeInAMembersPlace` and `TestProofsCoverWhatAMembersLookalikeHasAcknowledged` failed before. `TestAReplicaTellsTheNameByWhichItHasConnected` holds the probe's part.

@@ -79,5 +79,5 @@ func TestARedisClientGetsNoRowFromAnotherClusterAtItsNodesAddress(t *testing.T) 
 	other.launch()
 	other.awaitFresh()
 	row, err := overRESP(c.nodes[0].addr)(t.Context(), "trips:1")
-	knownbug.Assumed(t, "N16", complain(err != nil, "got %s", row))
+	knownbug.Expect(t, "N16", complain(err != nil, "got %s", row))
 }

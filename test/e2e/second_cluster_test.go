@@ -43,7 +43,7 @@ func TestAClusterThatWasCutOffNoticesThatAnotherHasAdmittedAPrimary(t *testing.T
 	c.writeOnceAdmitted(s.Members[1].DSN, 1)
 	c.refuses(overRESP(first.addr), "trips:2", bound)
 	heal()
-	knownbug.Assumed(t, "O202", knownbug.ByChance(c.neverGives(overRESP(first.addr), "trips:1", tripRow(1, 0))))
+	knownbug.Expect(t, "O202", knownbug.ByChance(c.neverGives(overRESP(first.addr), "trips:1", tripRow(1, 0))))
 }
 
 func TestAGoClientGetsNoRowFromAnotherLoneNodeWithTheSameURL(t *testing.T) {
@@ -61,5 +61,5 @@ func TestAGoClientGetsNoRowFromAnotherLoneNodeWithTheSameURL(t *testing.T) {
 	other.nodes[0].addr = c.nodes[0].addr
 	other.launch()
 	other.awaitFresh()
-	knownbug.Assumed(t, "N16", knownbug.ByChance(c.neverGives(c.client.GetStrict, "trips:1", tripRow(1, 7))))
+	knownbug.Expect(t, "N16", knownbug.ByChance(c.neverGives(c.client.GetStrict, "trips:1", tripRow(1, 7))))
 }
