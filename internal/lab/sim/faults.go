@@ -41,7 +41,7 @@ func (w *World) last(d time.Duration, undo func(), format string, args ...any) {
 
 func (w *World) killNode(n *node, d time.Duration) {
 	w.kill(n)
-	w.lostANode = true
+	w.nodeBack = max(w.nodeBack, w.Now()+d)
 	w.expire(n, d)
 	w.last(d, func() { w.start(n) }, "%s is killed", n.id)
 }
@@ -63,7 +63,7 @@ func (w *World) restartNode(n *node, d time.Duration) {
 
 func (w *World) pauseNode(n *node, d time.Duration) {
 	n.awake.Shut()
-	w.lostANode = true
+	w.nodeBack = max(w.nodeBack, w.Now()+d)
 	w.expire(n, d)
 	w.last(d, n.awake.Open, "%s is paused", n.id)
 }
@@ -97,7 +97,7 @@ func (w *World) cutFromNodes(n *node, in, out bool, d time.Duration) {
 			paths = append(paths, path{from: n, to: other})
 		}
 	}
-	w.lostANode = true
+	w.nodeBack = max(w.nodeBack, w.Now()+d)
 	w.cut(paths, d, "%s is cut off from the nodes (in: %t, out: %t)", n.id, in, out)
 }
 
@@ -158,8 +158,17 @@ func (w *World) readOnce(n *node, key *pgmodel.Key, mode cache.Mode, then func(*
 }
 
 func (w *World) crashMember(m *pgmodel.Member, d time.Duration) {
+	if w.setup.CleanStops > 0 && w.Chance(w.setup.CleanStops) {
+		w.stopMember(m, d)
+		return
+	}
 	m.Crash()
 	w.last(d, m.Start, "%s crashes", m.Name)
+}
+
+func (w *World) stopMember(m *pgmodel.Member, d time.Duration) {
+	m.Stop()
+	w.last(d, m.Start, "%s stops", m.Name)
 }
 
 func (w *World) pauseMember(m *pgmodel.Member, d time.Duration) {

@@ -63,6 +63,8 @@ type Setup struct {
 	Unsealed bool
 	// InterlockOff lets a promoted server take writes at once. Only members in service may then be promoted.
 	InterlockOff bool
+	// CleanStops is the share of servers' crashes that are fast shutdowns instead.
+	CleanStops float64
 }
 
 func (s Setup) zone(number int) placement.Zone {
@@ -118,8 +120,8 @@ type World struct {
 	clients  []*client
 	// noAccounts says that none is written.
 	noAccounts bool
-	// lostANode says that one has been killed, paused or cut off from the others.
-	lostANode bool
+	// nodeBack is when the last node that was killed, paused or cut off from the others was to be back, or zero.
+	nodeBack virtual.Time
 	// unanswered counts the reads that wait on a living node.
 	unanswered int
 	// lasting counts faults that have not ended.

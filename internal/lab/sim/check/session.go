@@ -107,12 +107,12 @@ type Place struct {
 }
 
 func (p Place) String() string {
-	return fmt.Sprintf("%v of run %d (writer %t, recorded %t, forgotten %t)", p.Position, p.Run, p.Writer, p.Recorded, p.Forgotten)
+	return fmt.Sprintf("%v of run %d (writer %t, recorded %t, forgotten %t, watched %t)", p.Position, p.Run, p.Writer, p.Recorded, p.Forgotten, p.Watched)
 }
 
 // looksDiscarded reports whether a place with no record is in one of the histories of journal/lost-limits.md.
 func (p Place) looksDiscarded() bool {
-	end, noted := p.Shard.Noted(p.Run)
+	_, noted := p.Shard.Noted(p.Run)
 	switch {
 	case p.Run == 0:
 		return false
@@ -121,7 +121,7 @@ func (p Place) looksDiscarded() bool {
 	case !noted:
 		return p.Forgotten || !p.Writer && !p.Watched || p.Shard.CommittedInherited(p.Run)
 	}
-	return !p.Watched && end != wal.Never && !p.Shard.HasRecordPast(p.Run, p.Position.LSN)
+	return !p.Watched && p.Shard.RecoveredAfter(p.Run) && !p.Shard.HasRecordPast(p.Run, p.Position.LSN)
 }
 
 // mayBeReported reports whether a place may be called lost. For one that was recorded, nothing but the truth will do.

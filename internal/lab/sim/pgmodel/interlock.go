@@ -121,44 +121,6 @@ func (m *Member) passes() bool {
 	return true
 }
 
-const keptNotes = 15
-
-// notes returns those of a primary's log, and last its own.
-func (m *Member) notes() []origin.Note {
-	notes := m.tip().notes
-	if notes = notes[max(0, len(notes)-keptNotes):]; len(notes) > 0 && notes[len(notes)-1].Booted == m.started {
-		return notes
-	}
-	return append(slices.Clip(notes), origin.Note{Booted: m.started, Began: max(m.resumed, m.tip().history.Began()), Recovered: true})
-}
-
-// recordReach is what freshet.token does in a transaction of its own. Here the record shares its fate with a commit
-// that is the last of the log, so other tokens stand for those of open transactions.
-func (m *Member) recordReach(commit *Record) bool {
-	wentOn := func(o *Member) bool { return o != m && (o.primary || len(o.log) > len(m.log) && m.isPrefixOf(o)) }
-	if commit != m.tip() || commit.End != m.receiveLSN() || slices.ContainsFunc(m.shard.Members, wentOn) {
-		return false
-	}
-	commit.notes = slices.Clone(m.notes())
-	commit.notes[len(commit.notes)-1].Reach = commit.End
-	return true
-}
-
-// shownNotes returns the notes as a probe finds them.
-func (m *Member) shownNotes() []origin.Note {
-	notes, from := m.notes(), m.tip().guardedFrom
-	if !m.Sealed() {
-		from = wal.Never
-	}
-	if from != 0 {
-		notes = slices.Clone(notes)
-		for i := range notes {
-			notes[i].GuardedFrom = from
-		}
-	}
-	return notes
-}
-
 // admit logs that the primary's timeline takes writes. Like setval, it is part of no transaction.
 func (m *Member) admit(seal origin.Seal) {
 	r := &Record{after: m.tip().after}

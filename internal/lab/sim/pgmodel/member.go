@@ -30,7 +30,10 @@ type Member struct {
 	run     int
 	started origin.ServerTime
 	resumed wal.LSN
-	awake   virtual.Gate
+	// clean says that this run began as a primary, with no recovery.
+	clean bool
+	disk  disk
+	awake virtual.Gate
 	// cuts counts what separates it from the other members, and pastCuts all that ever has.
 	cuts, pastCuts int
 	// stalls counts the cuts that its connections outlive.
@@ -119,6 +122,10 @@ func (m *Member) boot() {
 	m.shard.store.runs++
 	m.run = m.shard.store.runs
 	m.started = m.now() + origin.ServerTime(m.run)
+	if !m.disk.stopped {
+		m.disk.recovery = origin.Recovery(m.run)
+	}
+	m.clean, m.disk.stopped = m.disk.stopped && m.primary, false
 }
 
 // Crash stops the server at once. What it has flushed stays.
@@ -146,6 +153,9 @@ func (m *Member) Start() {
 		m.shard.Restarts++
 		m.shown, m.replayed = len(m.log), len(m.log)
 		m.resumed = m.tip().End + minRecordBytes/2 // its checkpoint starts after any part of a record
+		if m.clean {
+			m.resumed = m.log[len(m.log)-2].End
+		}
 		m.append(&Record{})
 		return
 	}
@@ -208,7 +218,7 @@ func (m *Member) Unstall() {
 
 func (m *Member) promote() {
 	old := m.tip().history
-	m.standing = false
+	m.standing, m.clean = false, false
 	next := &wal.History{
 		System: old.System, Timeline: old.Timeline + 1,
 		Forks: append(slices.Clip(old.Forks), wal.Position{Timeline: old.Timeline, LSN: m.tip().End}),
@@ -285,16 +295,21 @@ func (m *Member) receive() {
 	m.later(m.ReceiveDelay+m.loop.Around(500*time.Microsecond), func() {
 		m.receiving = false
 		if m.canReceive() && m.upstream == from && from.run == run && count >= len(m.log) {
-			m.log = append(m.log, from.log[len(m.log):count]...)
-			m.noteCopies()
-			m.partial = partial
-			m.later(m.ApplyDelay+m.loop.Around(300*time.Microsecond), func() { m.replay(count) })
+			m.take(from, count, partial)
 		}
 		m.receive()
 		if m.receiving {
 			m.confirm()
 		}
 	})
+}
+
+// take adds to a replica's log until it has count records and a part of the next.
+func (m *Member) take(from *Member, count int, partial wal.LSN) {
+	m.log = append(m.log, from.log[len(m.log):count]...)
+	m.noteCopies()
+	m.partial = partial
+	m.later(m.ApplyDelay+m.loop.Around(300*time.Microsecond), func() { m.replay(count) })
 }
 
 // replay applies the first count records. The last shows before the replay LSN passes it.
@@ -325,8 +340,7 @@ func (m *Member) replayLSN() wal.LSN {
 func (m *Member) receiveLSN() wal.LSN {
 	// A receiver starts again only once there is nothing left to replay, or after a restart.
 	if m.reconnecting && (m.replayed == len(m.log) || m.restarted) {
-		const segment = 1 << 24
-		return m.tip().End / segment * segment
+		return m.tip().End / segmentBytes * segmentBytes
 	}
 	return m.log[m.flushed()-1].End + m.partial
 }

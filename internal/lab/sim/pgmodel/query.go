@@ -91,6 +91,9 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 		if m.primary {
 			s.Snapshot.Next, s.UnusedXID = m.tip().nextXID, m.tip().nextXID
 			s.Inserted, s.Notes = m.tip().End, m.shownNotes()
+			if !m.clean {
+				s.Recovered = m.resumed
+			}
 			for _, c := range m.waiting {
 				if !c.unannounced() {
 					s.Snapshot.Running = append(s.Snapshot.Running, c.record.XID)

@@ -59,9 +59,9 @@ func (s *Shard) Snapshot(spared ...*Member) (restore func() bool) {
 }
 
 func (s *Shard) snapshot(stopped, spared []*Member) (restore func() bool) {
-	primary, logs := s.Primary, map[*Member][]*Record{}
+	primary, logs, disks := s.Primary, map[*Member][]*Record{}, map[*Member]disk{}
 	for _, m := range s.Members {
-		logs[m] = slices.Clone(m.log)
+		logs[m], disks[m] = slices.Clone(m.log), m.disk
 	}
 	return func() bool {
 		if s.Primary != primary || !s.undo(len(logs[primary])) {
@@ -72,7 +72,7 @@ func (s *Shard) snapshot(stopped, spared []*Member) (restore func() bool) {
 			if m.Crash(); slices.Contains(spared, m) {
 				continue
 			}
-			m.log = slices.Clone(logs[m])
+			m.log, m.disk = slices.Clone(logs[m]), disks[m]
 			m.shown, m.replayed = len(m.log), len(m.log)
 		}
 		return true
@@ -88,9 +88,9 @@ func (s *Shard) SnapshotMachines(spared ...*Member) (rollBack func() bool) {
 			return false
 		}
 		for _, m := range taken {
-			started, resumed := m.started, m.resumed
+			started, resumed, clean, disk := m.started, m.resumed, m.clean, m.disk
 			m.Start()
-			m.started, m.resumed = started, resumed
+			m.started, m.resumed, m.clean, m.disk = started, resumed, clean, disk
 		}
 		return true
 	}

@@ -109,6 +109,23 @@ func (s *Shard) Noted(run token.Incarnation) (end wal.LSN, noted bool) {
 	return 0, false
 }
 
+// RecoveredAfter reports whether a crash or a promotion came between a run's note and the next one.
+func (s *Shard) RecoveredAfter(run token.Incarnation) bool {
+	notes := s.Primary.notes()
+	i := slices.IndexFunc(notes, func(n origin.Note) bool { return token.IncarnationOf(n.Booted) == run })
+	return i >= 0 && i+1 < len(notes) && (notes[i+1].Recovered || notes[i+1].Interlude != 0)
+}
+
+// LastWrote returns when a run flushed its last record of the primary's log, or zero.
+func (s *Shard) LastWrote(run token.Incarnation) virtual.Time {
+	for _, r := range slices.Backward(s.Primary.log) {
+		if r.Run == run {
+			return r.flushed
+		}
+	}
+	return 0
+}
+
 // Remembers reports whether the primary's log has what a run wrote up to a position, and that run is among the last that the store keeps notes of.
 func (s *Shard) Remembers(run token.Incarnation, end wal.LSN) bool {
 	_, noted := s.Noted(run)
