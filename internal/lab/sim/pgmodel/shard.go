@@ -113,7 +113,12 @@ func (s *Shard) Noted(run token.Incarnation) (end wal.LSN, noted bool) {
 func (s *Shard) RecoveredAfter(run token.Incarnation) bool {
 	notes := s.Primary.notes()
 	i := slices.IndexFunc(notes, func(n origin.Note) bool { return token.IncarnationOf(n.Booted) == run })
-	return i >= 0 && i+1 < len(notes) && (notes[i+1].Recovered || notes[i+1].Interlude != 0)
+	if i < 0 || i+1 == len(notes) {
+		return false
+	}
+	next := notes[i+1]
+	between := func(fork wal.Position) bool { return notes[i].Began < fork.LSN && fork.LSN <= next.Began }
+	return next.Recovered || next.Interlude != 0 || slices.ContainsFunc(s.Primary.tip().history.Forks, between)
 }
 
 // LastWrote returns when a run flushed its last record of the primary's log, or zero.
