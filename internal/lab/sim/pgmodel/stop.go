@@ -21,12 +21,15 @@ type disk struct {
 // A server that is paused can only be killed.
 func (m *Member) Stop() {
 	if m.writable() {
+		m.noting = false
+		if m.partial != 0 {
+			m.insert(&Record{})
+		}
 		m.flush()
 		for _, s := range m.Streams() {
 			s.Break()
 		}
 		last, checkpoint := m.tip(), &Record{}
-		m.noting = false
 		m.insert(checkpoint)
 		checkpoint.End, checkpoint.nextXID, checkpoint.open = wal.CheckpointEnd(last.End, segmentBytes), last.nextXID, nil
 		m.replayed = len(m.log)
