@@ -148,7 +148,7 @@ func (s *Shard) CommittedInherited(run token.Incarnation) bool { return slices.C
 // OfBriefSuccessor reports whether a position is past a run's log, in that of a run which came and went within a second.
 func (s *Shard) OfBriefSuccessor(run token.Incarnation, lsn wal.LSN) bool {
 	log := s.Primary.log
-	i := slices.IndexFunc(log, func(r *Record) bool { return r.End >= lsn })
+	i := slices.IndexFunc(log, func(r *Record) bool { return r.End >= origin.LastWhole(lsn) })
 	return i >= 0 && slices.Contains(s.brief, log[i].Run) && !slices.ContainsFunc(log[i:], func(r *Record) bool { return r.Run == run })
 }
 
