@@ -24,16 +24,18 @@ var stopFaults = []faultKind{
 	},
 }
 
+var cleanStops = Scenario{"clean stops", func(l *virtual.Loop) Setup {
+	setup := randomSetup(l)
+	setup.CleanStops = virtual.Pick(l, 0.5, 1)
+	return setup
+}, func(w *World) {
+	kinds := slices.Concat(w.some(stopFaults, 1, 3), w.some(faultKinds, 0, 2, 5))
+	w.playFaults(kinds, virtual.Pick(w.Loop, 500*ms, 2*second), 6*second)
+}}
+
 func TestRandomFaultsAmidCleanStops(t *testing.T) {
 	t.Parallel()
-	keepsPromises(t, Scenario{"clean stops", func(l *virtual.Loop) Setup {
-		setup := randomSetup(l)
-		setup.CleanStops = virtual.Pick(l, 0.5, 1)
-		return setup
-	}, func(w *World) {
-		kinds := slices.Concat(w.some(stopFaults, 1, 3), w.some(faultKinds, 0, 2, 5))
-		w.playFaults(kinds, virtual.Pick(w.Loop, 500*ms, 2*second), 6*second)
-	}}, 200)
+	keepsPromises(t, cleanStops, 200)
 }
 
 func TestACleanRestartOfServersAndNodesGivesNoAlarm(t *testing.T) {
