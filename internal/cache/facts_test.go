@@ -91,3 +91,20 @@ func TestAReadOfATableThatWasJustAddedCanBeRetried(t *testing.T) {
 		}
 	}
 }
+
+// Otherwise the shard seems to own a bucket after another has taken it, which passes for a restore.
+func TestAtOnePositionANodeNeverGoesBackToAnEarlierEpoch(t *testing.T) {
+	c := newLateFeed()
+	c.hear(&protocol.Feed{From: 100, To: 100, Horizon: c.now}, nil)
+	before := c.report.Facts.Ownership
+	after := *before
+	after.Epoch++
+	for _, reported := range []*origin.Ownership{&after, before} {
+		facts := *c.report.Facts
+		facts.Ownership, c.report.Facts = reported, &facts
+		c.hearFacts(facts.Catalog.Fingerprint, 100, 100)
+		if got := c.shard(0).feed.Facts.Ownership.Epoch; got != after.Epoch {
+			t.Errorf("after a report of epoch %d the node has %d", reported.Epoch, got)
+		}
+	}
+}

@@ -14,7 +14,7 @@ A token of an unknown run is kept only on evidence. Only triggers made notes, an
 
 ## Still open
 [K4](K4.md)'s fix has widened this to any crash or failover that no node watched. [Its two histories](../lost-limits.md#the-alarms-that-the-judge-allows) look the same.
-The judge allows it after any unwatched end, and does not ask whether that was clean, since the simulator's servers only ever crash. So it tests nothing of clean stops.
+The judge allows it only after a crash or a promotion, and only if a node was lost about then or later. See [clean stops](../clean-stops.md).
 
 A token with no record, past its run's last one. Under def741c's set-up that is every token. Take a restart, and a restore of a stopped copy that writes as much again and restarts.
 That set-up stores nothing of a run, so both leave the same token and the same database. `LOST` is the answer that is never a wrong row.

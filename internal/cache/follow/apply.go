@@ -31,9 +31,10 @@ func (s *Shard) adoptFacts(now clock.Instant, report *protocol.Report) bool {
 		return s.Facts.Catalog != nil
 	}
 	// Facts are ordered by the position at which they were seen. At the very position of a change, a primary may
-	// show the facts from before it or after it, so there only those first seen no earlier than ours can be newer.
+	// show the facts from before it or after it, so there only those first seen no earlier than ours can be newer,
+	// and none of a lower epoch.
 	if since := s.Facts.Since; report.Facts == nil || report.FactsThrough < since ||
-		report.FactsThrough == since && report.Facts.Since < since {
+		report.FactsThrough == since && (report.Facts.Since < since || report.Version.Epoch < have.Epoch) {
 		return false
 	}
 	if report.Facts.Ownership.Badge != s.next.Badge {
