@@ -18,6 +18,7 @@ The open ones are the [known issues](../docs/known-issues.md).
 | [probing-the-interlock](probing-the-interlock.md) | What does a probe read of the interlock? |
 | [confined-rows](confined-rows.md) | Why do nodes no longer watch for rows on the wrong shard? |
 | [runs](runs.md) | When is a session told that its write is lost? |
+| [clean-stops](clean-stops.md) | What does the simulator know of a clean stop, and what did that find? |
 | [stalled-commits](stalled-commits.md) | How is an open transaction told from a commit that has stalled? |
 | [partitions](partitions.md) | How is a table of 10,000 partitions filled, and how do fills back off? |
 | [write-owns-the-transaction](write-owns-the-transaction.md) | Why `Session.Write`, beside `Session.Commit`? |

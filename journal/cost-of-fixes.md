@@ -30,3 +30,19 @@ Every answer was checked, and no run had a violation. No fix was timed by itself
 | Runs that met the file's limits on latency | 2 | 0 |
 
 So writers cost about 39% more, and the p99 has about doubled. Each token's second commit is the likely cause, but it was not separated from [a quorum's wider proofs](bugs/P201.md).
+
+## `tramline-faults.yaml` again
+
+| | def741c | e1e8f7cc |
+| --- | --- | --- |
+| Absorbed, % | 98.55, 98.55, 98.56 | 98.55, 98.54, 98.55 |
+| Refused, % | 0.292, 0.293, 0.294 | 0.296, 0.296, 0.300 |
+| p50 with no fault, ms | 0.98, 0.94, 0.89 | 1.24, 1.18, 1.33 |
+| p99 with no fault, ms | 4.96, 3.90, 3.66 | 9.86, 9.09, 10.43 |
+| Writers' CPU in PostgreSQL, s | 258, 243, 240 | 336, 342, 335 |
+| Decoding's CPU, s | 67, 65, 64 | 85, 85, 85 |
+| Nodes' CPU, s | 191, 180, 179 | 190, 189, 191 |
+| `lost_s` of the failover | 0.030, 0.009, 0.019 | 0.173, 0.178, 0.194 |
+| `lost_s` of the lag | 2.48, 2.46, 2.50 | 2.85, 2.75, 2.79 |
+| `lost_s` of the lost node | 0.006, 0.002, 0.001 | 0.126, 0.106, 0.134 |
+| Runs that met the file's limits on latency | 2 | 0 |

@@ -68,8 +68,8 @@ var recoveries = []history{
 	}}},
 }
 
-// watchACrash has the sessions return only after some restarts of nodes. Only what those knew tells the crash from a restore.
-func (w *World) watchACrash(restart func()) {
+// readPastTheRecords leaves the sessions quiet, with tokens that no record vouches for, and allows them no needless alarm.
+func (w *World) readPastTheRecords() {
 	primary := w.store.Shards[0].Primary
 	w.checker.NoNeedlessAlarms, w.setup.Writes = true, 0
 	w.pass(100 * ms)
@@ -78,7 +78,12 @@ func (w *World) watchACrash(restart func()) {
 	w.pass(300 * ms)
 	w.quiet = true
 	w.pass(100 * ms)
-	w.crashMember(primary, 10*ms)
+}
+
+// watchACrash has the sessions return only after some restarts of nodes. Only what those knew tells the crash from a restore.
+func (w *World) watchACrash(restart func()) {
+	w.readPastTheRecords()
+	w.crashMember(w.store.Shards[0].Primary, 10*ms)
 	w.pass(4 * second)
 	restart()
 	w.pass(3 * second)

@@ -41,14 +41,15 @@ func TestRandomFaultsAmidCleanStops(t *testing.T) {
 func TestACleanRestartOfServersAndNodesGivesNoAlarm(t *testing.T) {
 	t.Parallel()
 	keepsPromises(t, Scenario{"all stop", writing(everyKind...), func(w *World) {
-		w.checker.NoNeedlessAlarms, w.noAccounts = true, w.Chance(0.5)
-		w.pass(second)
+		w.noAccounts = w.Chance(0.5)
+		w.readPastTheRecords()
 		w.killNodes(second)
 		w.pass(w.Between(0, 300*ms))
 		for _, m := range w.store.Shards[0].Members {
 			w.stopMember(m, w.Between(0, second))
 		}
 		w.pass(4 * second)
+		w.resumeSessions()
 	}}, 100)
 }
 
