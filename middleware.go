@@ -29,6 +29,9 @@ const locationHeader = "Freshet-Location"
 // maxRepeatedBytes is the longest token that a browser gets in both a cookie and a header. Nginx takes 4 KB of headers, which one of 64 shards nearly fills.
 const maxRepeatedBytes = 1 << 10
 
+// Nginx takes 8 KB in a request's header. These leave room in that, and in a response's 4 KB.
+const maxResponseBytes, maxRequestBytes = 3 << 10, 7 << 10
+
 type sessionKey struct{}
 
 // WithSession returns a context that carries a session.
@@ -203,8 +206,7 @@ func (w *tokenWriter) stamp() {
 	text := w.session.tokens().Carry().Text
 	if w.lost = newReports(w.received.header, text); len(w.lost) > 0 && mayBeShared(w.request.Method, header) {
 		// Another user with the same token would take this response for their own, and drop the lost part untold.
-		maps.DeleteFunc(header, func(name string, _ []string) bool { return speaksToCDN(name) })
-		header.Set("Cache-Control", "no-store")
+		forbidStoring(header)
 	}
 	if w.setsCookies {
 		w.replaceCookies(text)
@@ -222,9 +224,29 @@ func (w *tokenWriter) stamp() {
 	if text != "" && mayBeShared("", header) && header.Get("Cache-Control") != "no-cache" {
 		text = token.Without(text, (*token.Part).IsReport)
 	}
+	replaces := digest(w.replaces)
+	if added, fits := additions(w.replaces, text); fits {
+		if text, replaces = added, ""; mayBeShared(w.request.Method, header) {
+			forbidStoring(header) // Another user could not tell it from their own.
+		}
+	}
 	// A cache takes each header of a 304 by itself, so neither may go without the other.
 	header.Set(TokenHeader, text)
-	header.Set(replacesHeader, digest(w.replaces))
+	header.Set(replacesHeader, replaces)
+}
+
+// additions returns what a long token adds to the request's, if a proxy takes that and then the next request, which has both.
+func additions(request, response string) (added string, fits bool) {
+	if len(response) <= maxResponseBytes {
+		return "", false
+	}
+	added = strings.Join(except(strings.Split(response, ","), strings.Split(normalize(request), ",")), ",")
+	return added, len(added) < len(response) && len(token.Merge(normalize(request), added)) <= maxRequestBytes
+}
+
+func forbidStoring(response http.Header) {
+	maps.DeleteFunc(response, func(name string, _ []string) bool { return speaksToCDN(name) })
+	response.Set("Cache-Control", "no-store")
 }
 
 // newReports names the notes of reports that a response's token has, and its request's lacked.

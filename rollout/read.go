@@ -89,7 +89,7 @@ func (r read[Answer]) serveFromFreshet(ctx context.Context, s *session, strict b
 	defer r.fallbacks.release()
 	if s == nil {
 		r.fellBack.Add(1)
-		return r.run(ctx)
+		return r.run(withChoice(ctx, &choice{primary: true})) // A replica may be later than the bound.
 	}
 	return r.fallBack(ctx, s, err)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/rollout"
@@ -43,4 +44,12 @@ func TestASessionDoesNotGoBackBetweenTwoReplicas(t *testing.T) {
 		broken = fmt.Errorf("it got the %s row", got)
 	}
 	knownbug.Expect(t, "N602", broken)
+}
+
+func TestAFallbackWithNoSessionNeedsThePrimary(t *testing.T) {
+	fake, r := start(t, rollout.Options{Share: 1})
+	fake.Fail("trips:1", freshet.ErrRefused)
+	if trip, err := rollout.Get(t.Context(), r, "trips:1", server); err != nil || trip.Status != "primary" {
+		t.Errorf("got %v, %v", trip, err)
+	}
 }

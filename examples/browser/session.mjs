@@ -22,9 +22,10 @@ export function newSession() {
     // A response from a cache, or from a proxy's error page, did not start from our token.
     const replaces = response.headers.get("Freshet-Token-Replaces");
     const own = replaces === digest(token);
-    const cached = !own && replaces !== null && replaces !== digest("") && /^(GET|HEAD)$/i.test(options.method ?? "GET");
+    const cached = !own && Boolean(replaces) && replaces !== digest("") && /^(GET|HEAD)$/i.test(options.method ?? "GET");
     if (own) sent.forEach((entry) => held.delete(entry));
-    take(response.headers, own, cached);
+    // A long token comes as what it adds to ours, and replaces nothing.
+    take(response.headers, own || replaces === "", cached);
     return response;
   }
 
