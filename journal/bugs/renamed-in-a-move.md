@@ -20,7 +20,7 @@ On a shard that has closed or released a bucket, whatever loses that test gets a
 
 ## Cost
 A barred table's writes are slower: a bulk insert took 64 µs a row, in one run on a busy machine. The rename or detach fails if the table has deferred checks pending, and says how to run them.
-Without event triggers, a detached partition gets its bar from the migration's `freshet.publish()`.
+Without event triggers, a detached partition has [a latch](unseen-detach.md) until the migration's `freshet.publish()`.
 
 ## Test
 `TestARenamedTableTakesNoWriteInAReleasedBucket`, `TestNoMigrationOpensABucketThatIsLeaving`, `TestATableThatHasNoKeyYetTakesNoWriteInAReleasedBucket` and `TestRandomMigrations` fail without the fix.

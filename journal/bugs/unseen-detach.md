@@ -1,4 +1,4 @@
-# unseen-detach: A partition that is detached unseen takes writes to released buckets (open)
+# unseen-detach: A partition that was detached unseen took writes to released buckets
 
 ## Found by
 A lead from reading the code, which a test on a real server confirmed.
@@ -7,15 +7,18 @@ A lead from reading the code, which a test on a real server confirmed.
 With no event triggers, a partition was detached on a shard that had released a bucket. It took a write to that bucket, which the new owner never gets. After `freshet.publish()` it took none.
 
 ## Cause
-PostgreSQL drops a partition's inherited row triggers, and nothing of Freshet's runs to put [a bar](renamed-in-a-move.md) in their place.
+PostgreSQL drops a partition's inherited row triggers, and nothing of Freshet's ran to put [a bar](renamed-in-a-move.md) in their place.
 
-## Why it is open
-Two fixes were thought through, and neither was built.
+## Fix
+Where there is no event trigger, each partition has a *latch*: a bar of its own, whose condition is that the partition has no parent.
+`pg_partition_root` is immutable, so PostgreSQL works that out once for each statement, and from the present catalog under any snapshot.
+A latch holds only the cached table's name and looks up the routing when it fires, so no split or dump makes it wrong.
 
-| Option | Obstacle |
-| --- | --- |
-| Fire `freshet_truncate`, which the partition keeps, for every write statement | It sees no rows, so it must refuse all of them. That breaks the usual way to empty a default partition: detach it, move its rows, attach it. |
-| Give each partition a bar beforehand, which sleeps while it is attached | Every row pays for the test. The bar holds oids and the number of buckets, which a dump or a split makes wrong. |
+To fire `freshet_truncate` for every write statement was rejected. It sees no rows, so it would break the usual way to empty a default partition.
+
+## Cost
+One more trigger on each partition of such a set-up, and its condition in each write statement. That was not timed.
+A partition gets its latch from the set-up or `freshet.publish()`, like its other triggers. Until that call, the latch also sleeps under a new parent.
 
 ## Test
-`TestAPartitionThatIsDetachedUnseenTakesNoWriteInAReleasedBucket` is expected to fail.
+`TestAPartitionThatIsDetachedUnseenTakesNoWriteInAReleasedBucket` was expected to fail, and passes. `TestAnOwnersPartitionsAreLatchedAtEveryLevelAndThroughASplit` has sub-partitions, old snapshots and a removal.

@@ -2,7 +2,30 @@
 -- is leaving would then be acknowledged, and never reach its new owner. So on a shard that has closed or released any, the table
 -- gets a bar in the test's place: a trigger that refuses only such writes. It depends on no column, and so is in no migration's way.
 
--- The bar's function, which has its writer's rights.
+-- What a bar goes by: a bucket as an expression of "value", and the routing column as the set-up recorded it in freshet.route_marks.
+CREATE OR REPLACE FUNCTION freshet.bar_terms(prefix text, OUT bucket_sql text, OUT route name, OUT relation oid, OUT number smallint)
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  k         freshet.keys;
+  by_name   text[];
+  by_number text[];
+BEGIN
+  SELECT max(regexp_match(mark, '^[^:]*:@([a-z]+) (.*)')), max(regexp_match(mark, '^[^:]*:#[a-z]+ ([0-9]+)[.]([0-9]+)')) INTO by_name, by_number
+  FROM freshet.shard, unnest(prefixes) mark WHERE starts_with(mark, prefix || ':');
+  SELECT method, function, bounds, by_name[1:1], 1 INTO k.method, k.function, k.bounds, k.kinds, k.route FROM freshet.tables t WHERE t.prefix = bar_terms.prefix;
+  SELECT freshet.bucket_sql(k, 'value'), by_name[2], by_number[1], by_number[2] INTO bucket_sql, route, relation, number;
+END
+$$;
+
+-- Whether a table's writes could be to a bucket that the shard has closed or released.
+CREATE OR REPLACE FUNCTION freshet.needs_bar(prefix text) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (prefix = ANY (freshet.confines())) IS TRUE AND EXISTS (SELECT FROM freshet.ownership WHERE get_bit(freshet.open_buckets(), bucket) = 0);
+END
+$$;
+
+-- The bar's function, which has its writer's rights. A latch has only a cached table's name for an argument, and looks up the rest.
 CREATE OR REPLACE FUNCTION freshet.refuse_moved() RETURNS trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -18,6 +41,11 @@ BEGIN
     RETURN NULL; -- This is a side copy.
   ELSIF freshet.is_mover() OR length(freshet.open_buckets()) <> buckets THEN
     RETURN NULL; -- Buckets are split only between moves.
+  ELSIF TG_NARGS = 1 THEN
+    SELECT terms.* INTO bucket_sql, route, barred, number FROM freshet.bar_terms(TG_ARGV[0]) terms WHERE freshet.needs_bar(TG_ARGV[0]);
+    IF bucket_sql IS NULL OR route IS NULL THEN
+      RETURN NULL;
+    END IF;
   END IF;
   IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = TG_RELID AND attname = route) THEN
     route := coalesce((SELECT attname FROM pg_attribute WHERE attrelid = barred AND attnum = number), route);
@@ -60,7 +88,7 @@ $$;
 
 CREATE OR REPLACE FUNCTION freshet.bars(parts oid[]) RETURNS TABLE (part regclass, bar name)
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-  SELECT tgrelid, tgname FROM unnest(parts) given JOIN pg_trigger ON tgrelid = given WHERE tgfoid = 'freshet.refuse_moved'::regproc AND tgparentid = 0
+  SELECT tgrelid, tgname FROM unnest(parts) given JOIN pg_trigger ON tgrelid = given WHERE tgfoid = 'freshet.refuse_moved'::regproc AND tgparentid = 0 AND tgnargs > 1
 $$;
 
 CREATE OR REPLACE FUNCTION freshet.barred() RETURNS SETOF oid
@@ -69,34 +97,30 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     AND relpersistence <> 't' AND relkind <> 'v' AND pg_has_role(relowner, 'USAGE') AND has_schema_privilege(relnamespace, 'USAGE')
 $$;
 
--- Bars a cached table's parts, or what were those, by the routing column that the set-up recorded in freshet.route_marks.
+-- Bars a cached table's parts, or what were those.
 -- Each bar has a name of its own, since PostgreSQL copies a table's to whatever is attached to it.
 CREATE OR REPLACE FUNCTION freshet.bar(prefix text, parts oid[]) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
-  k         freshet.keys;
-  by_name   text[];
-  by_number text[];
-  part      regclass;
-  route     record;
+  terms record;
+  part  regclass;
+  route record;
 BEGIN
-  IF (prefix = ANY (freshet.confines())) IS NOT TRUE OR NOT EXISTS (SELECT FROM freshet.ownership WHERE get_bit(freshet.open_buckets(), bucket) = 0) THEN
+  IF NOT freshet.needs_bar(prefix) THEN
     RETURN;
   END IF;
-  SELECT max(regexp_match(mark, '^[^:]*:@([a-z]+) (.*)')), max(regexp_match(mark, '^[^:]*:#[a-z]+ ([0-9]+)[.]([0-9]+)')) INTO by_name, by_number
-  FROM freshet.shard, unnest(prefixes) mark WHERE starts_with(mark, prefix || ':');
-  SELECT method, function, bounds, by_name[1:1], 1 INTO k.method, k.function, k.bounds, k.kinds, k.route FROM freshet.tables t WHERE t.prefix = bar.prefix;
-  FOR part IN SELECT oid FROM pg_class WHERE oid = ANY (parts) AND relkind IN ('r', 'p') AND freshet.bucket_sql(k, 'value') IS NOT NULL
+  terms := freshet.bar_terms(prefix);
+  FOR part IN SELECT oid FROM pg_class WHERE oid = ANY (parts) AND relkind IN ('r', 'p') AND terms.bucket_sql IS NOT NULL
       EXCEPT SELECT b.part::oid FROM freshet.bars(parts) b ORDER BY 1 LOOP
     PERFORM freshet.lock_tree(part);
     -- CREATE TRIGGER would evaluate it with this role's rights. No cached table has one.
     CONTINUE WHEN EXISTS (SELECT FROM freshet.tree(part) below JOIN pg_partitioned_table ON partrelid = below WHERE partexprs IS NOT NULL);
     SELECT attname, attnum INTO route FROM pg_attribute
     WHERE attrelid = part AND NOT attisdropped
-      AND attname IN (by_name[2], (SELECT attname FROM pg_attribute WHERE attrelid = by_number[1]::oid AND attnum = by_number[2]::smallint))
-    ORDER BY attname <> by_name[2];
+      AND attname IN (terms.route, (SELECT attname FROM pg_attribute WHERE attrelid = terms.relation AND attnum = terms.number))
+    ORDER BY attname <> terms.route;
     EXECUTE format('CREATE OR REPLACE TRIGGER freshet_moved_%s AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW EXECUTE FUNCTION freshet.refuse_moved(%L, %L, %L, %1$L, %6$L)',
-      part::oid, part, freshet.bucket_sql(k, 'value'), length(freshet.open_buckets()), coalesce(route.attname, by_name[2]), coalesce(route.attnum, 0));
+      part::oid, part, terms.bucket_sql, length(freshet.open_buckets()), coalesce(route.attname, terms.route), coalesce(route.attnum, 0));
     BEGIN
       EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER freshet_moved_%s', part, part::oid);
     EXCEPTION WHEN object_in_use THEN
@@ -113,6 +137,39 @@ DECLARE
 BEGIN
   FOR b IN SELECT * FROM freshet.bars(parts) LOOP
     EXECUTE format('DROP TRIGGER %I ON %s', b.bar, b.part);
+  END LOOP;
+END
+$$;
+
+-- With no event trigger, nothing runs when a partition is detached. So each has a latch beforehand: a bar that sleeps while it is attached.
+CREATE OR REPLACE FUNCTION freshet.is_latch(t pg_trigger) RETURNS boolean LANGUAGE sql STABLE
+  RETURN t.tgfoid = 'freshet.refuse_moved'::regproc AND t.tgnargs = 1 AND t.tgparentid = 0;
+
+-- The partitions among some parts whose latch is missing, stale or not always enabled, with the name that it has or is to have.
+CREATE OR REPLACE FUNCTION freshet.unlatched(prefix text, parts oid[]) RETURNS TABLE (part regclass, latch name)
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+  RETURN QUERY SELECT given::regclass, coalesce(tgname, 'freshet_latch_' || given) FROM unnest(parts) given
+    LEFT JOIN LATERAL (SELECT tgname, tgenabled = 'A' AND tgargs = convert_to(prefix, getdatabaseencoding()) || decode('00', 'hex') AS sound
+      FROM pg_trigger t WHERE tgrelid = given AND freshet.is_latch(t) ORDER BY 2 DESC LIMIT 1) own ON true
+  WHERE NOT freshet.follows_ddl() AND sound IS NOT TRUE AND (SELECT relispartition AND relkind <> 'f' FROM pg_class WHERE oid = given);
+END
+$$;
+
+-- PostgreSQL works out the condition once for each statement, from the catalog as it is then.
+CREATE OR REPLACE FUNCTION freshet.latch(prefix text, parts oid[]) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  t record;
+BEGIN
+  FOR t IN SELECT * FROM freshet.unlatched(prefix, parts) LOOP
+    EXECUTE format('CREATE OR REPLACE TRIGGER %I AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW
+      WHEN (coalesce(pg_partition_root(%2$L::regclass) = %2$L::regclass, true)) EXECUTE FUNCTION freshet.refuse_moved(%3$L)', t.latch, t.part, prefix);
+    BEGIN
+      EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', t.part, t.latch);
+    EXCEPTION WHEN object_in_use THEN
+      PERFORM freshet.postpone(t.part);
+    END;
   END LOOP;
 END
 $$;

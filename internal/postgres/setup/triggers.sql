@@ -201,7 +201,8 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   t record;
 BEGIN
-  FOR t IN SELECT tgname, tgrelid::regclass FROM pg_trigger WHERE tgrelid = ANY (relations) AND tgfoid = 'freshet.interlock'::regproc AND tgparentid = 0 LOOP
+  FOR t IN SELECT tgname, tgrelid::regclass FROM pg_trigger g
+      WHERE tgrelid = ANY (relations) AND (tgfoid = 'freshet.interlock'::regproc AND tgparentid = 0 OR freshet.is_latch(g)) LOOP
     EXECUTE format('DROP TRIGGER %I ON %s', t.tgname, t.tgrelid);
   END LOOP;
 END
@@ -350,7 +351,8 @@ BEGIN
   END IF;
   anew := present <> ARRAY[conditions, conditions, conditions] OR buckets AND (NOT freshet.calls_test(k) OR freshet.regenerated(k.relation));
   unstamped := ARRAY(SELECT part FROM unnest(parts) part WHERE conditions LIKE '%bucket%' AND NOT (at_once OR anew) AND NOT freshet.is_stamped(part));
-  IF briefly AND (anew OR unstamped <> '{}' OR EXISTS (SELECT FROM unnest(parts) part WHERE NOT freshet.has_triggers(part, conditions))) THEN
+  IF briefly AND (anew OR unstamped <> '{}' OR EXISTS (SELECT FROM unnest(parts) part WHERE NOT freshet.has_triggers(part, conditions))
+      OR buckets AND EXISTS (SELECT FROM freshet.unlatched(k.prefix, parts))) THEN
     PERFORM freshet.lock_briefly(parts, 'SHARE ROW EXCLUSIVE');
   END IF;
   IF anew OR k.relation = ANY (unstamped) THEN
@@ -399,6 +401,7 @@ BEGIN
   END LOOP;
 
   IF conditions LIKE '%bucket%' THEN
+    PERFORM freshet.latch(k.prefix, parts);
     generated := freshet.route_expression(k.relation) <> '';
     untested := ARRAY(SELECT unnest(untested) UNION SELECT tgrelid FROM unnest(parts) part JOIN pg_trigger g ON tgrelid = part AND tgname = 'freshet_insert'
       WHERE CASE WHEN age(g.xmin) <= 0 THEN freshet.last_stamp(part) IS NULL END OR generated AND freshet.regenerated(part));
