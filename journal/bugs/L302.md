@@ -17,6 +17,8 @@ A test then showed the same with no node running, or a frozen one. So a take als
 A restore that undoes several moves makes the second release at a lower epoch, so the take follows from no release that any shard shows. Nodes now count that as two owners too, unless the rows are the same,
 or they remember that release as another shard's. Stale facts look alike, so the bucket is refused until every shard has answered since the take was seen.
 
+A release used to overwrite the take's digest, so a bucket that had moved on showed nothing. The shard now keeps its last take in a third row of `freshet.released`.
+
 A receipt that names its shard would need no memory. It has no bit to spare, and to take ten from the rows' digest would weaken the check of every copy, so that was not built.
 
 ## Cost
@@ -24,8 +26,10 @@ Writes that the move did carry are reported too. The write is still acknowledged
 If a bucket went by way of a shard that has been removed, and nothing remembers that, as when a node without etcd restarts, tokens from before its first move get `LOST`.
 
 ## Still open
-No node saw both claims, and either the take compared no rows and the second release has the first one's epoch, or the bucket has moved on again. The shards' records are then those of ordinary moves.
+No node saw both claims, and either the take compared no rows and the second release has the first one's epoch, or the second release has a lower epoch and the bucket has moved on again. The shards' records are then those of ordinary moves, in the second case by way of a removed shard.
+A random number in each release would tell the first case, but a take that reads no row has only the receipt, which stands for a set of buckets and has no bit to spare.
 
 ## Test
 `TestAWriteToAMovedBucketOnARestoredShardIsReported`, `TestAWriteToAMovedBucketIsReportedThoughNoNodeSawTheRestore` and `TestAWriteToAMovedBucketIsReportedThoughAnUnseenRestoreUndidTwoMoves` fail without their fixes.
+So does `TestAWriteToAMovedBucketIsReportedThoughTheBucketHasMovedOn`.
 `TestAWriteToAMovedBucketIsReportedThoughTheTakeComparedNoRows` is expected to fail.

@@ -70,6 +70,8 @@ func (l *Layout) vet(routes []Route, rivals map[keyspace.Bucket]keyspace.Epoch, 
 			}
 			if c.Owned && l.contacts[id].rivalled && l.rivalled(keyspace.Shard(id), c) || handOvers.belie(c) {
 				sighting.Rivalled = tenure
+			} else if handOvers.belie(origin.Claim{Bucket: c.Bucket, Epoch: c.LastTaken, Owned: true, Rows: c.LastRows}) {
+				sighting.Rivalled = origin.Tenure{Shard: tenure.Shard, Epoch: c.LastTaken}
 			}
 			seen[c.Bucket] = seen[c.Bucket].Join(sighting)
 		}

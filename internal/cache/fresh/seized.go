@@ -126,13 +126,13 @@ func (l *Layout) seizure(bucket keyspace.Bucket) origin.Tenure {
 
 // seizedBelow returns the epoch below which a listed shard's parts may be of writes that the seizure of a bucket left behind.
 func (l *Layout) seizedBelow(id keyspace.Shard, bucket keyspace.Bucket) keyspace.Epoch {
-	seizure := l.seizure(bucket)
+	seizure := l.Owners.Buckets[bucket].UnearnedBesides(id)
 	claim, had := l.Facts[id].Ownership.Claim(bucket)
 	switch {
-	case !had || seizure.Shard == id:
-		return 0
 	case claim.Epoch > seizure.Epoch: // It has had the bucket since.
 		return seizure.Epoch
+	case !had || l.seizure(bucket).Shard == id:
+		return 0
 	case claim.Owned:
 		return math.MaxUint64
 	}

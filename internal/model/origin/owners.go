@@ -51,6 +51,8 @@ type Owner struct {
 	Seized Tenure `json:",omitzero"`
 	// Rivalled is the latest beside which another shard was seen to own the bucket, and so to take writes that no move has carried.
 	Rivalled Tenure `json:",omitzero"`
+	// Overtaken is the latest claim of those two kinds that is another shard's than the very latest.
+	Overtaken Tenure `json:",omitzero"`
 }
 
 // Tenure says that a shard took or released a bucket at an epoch, or is zero.
@@ -69,12 +71,25 @@ func (t Tenure) later(other Tenure) Tenure {
 
 // Join returns all that either has seen.
 func (o Owner) Join(other Owner) Owner {
-	return Owner{o.Served.later(other.Served), o.Latest.later(other.Latest), o.Released.later(other.Released), o.Seized.later(other.Seized),
-		o.Rivalled.later(other.Rivalled)}
+	joined := Owner{Served: o.Served.later(other.Served), Latest: o.Latest.later(other.Latest), Released: o.Released.later(other.Released),
+		Seized: o.Seized.later(other.Seized), Rivalled: o.Rivalled.later(other.Rivalled)}
+	latest := joined.Unearned().Shard
+	joined.Overtaken = o.UnearnedBesides(latest).later(other.UnearnedBesides(latest))
+	return joined
 }
 
 // Unearned returns the latest claim that did not take over all writes to the bucket.
 func (o Owner) Unearned() Tenure { return o.Seized.later(o.Rivalled) }
+
+// UnearnedBesides returns the latest such claim that is not a given shard's, and so may have left that one's writes behind.
+func (o Owner) UnearnedBesides(id keyspace.Shard) (latest Tenure) {
+	for _, t := range [...]Tenure{o.Seized, o.Rivalled, o.Overtaken} {
+		if t.Shard != id {
+			latest = latest.later(t)
+		}
+	}
+	return latest
+}
 
 // Highest returns the highest epoch that has been seen.
 func (o Owner) Highest() keyspace.Epoch { return max(o.Served.Epoch, o.Latest.Epoch, o.Released.Epoch) }

@@ -262,6 +262,9 @@ type Claim struct {
 	Rows RowsDigest `codec:"ignorable"`
 	// LastSeized is the epoch at which the shard last seized it, or zero. It outlasts later moves.
 	LastSeized keyspace.Epoch `codec:"ignorable"`
+	// LastTaken and LastRows are the epoch and rows of the last take that the shard has since released, or zero.
+	LastTaken keyspace.Epoch `codec:"ignorable"`
+	LastRows  RowsDigest     `codec:"ignorable"`
 }
 
 // RowsDigest is a short checksum of a bucket's cached rows.

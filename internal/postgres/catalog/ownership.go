@@ -80,13 +80,18 @@ func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership,
 			}
 		}
 		if err == nil {
-			rows, err = postgres.Query(ctx, conn, "SELECT ~bucket, digest FROM freshet.released WHERE bucket < 0 AND digest IS NOT NULL")
-			seized := map[keyspace.Bucket]keyspace.Epoch{}
+			rows, err = postgres.Query(ctx, conn, `SELECT ~seized.bucket, coalesce(seized.digest, 0), coalesce(taken.digest & 0xFFFFFFFF, 0), coalesce((taken.digest >> 32) & 0xFFFFFFFF, 0)
+				FROM freshet.released seized LEFT JOIN freshet.released taken ON taken.bucket = seized.bucket - 65536
+				WHERE seized.bucket BETWEEN -65536 AND -1 AND coalesce(seized.digest, taken.digest) IS NOT NULL`)
+			past := map[keyspace.Bucket][]string{}
 			for _, values := range rows {
-				seized[keyspace.Bucket(number(values[0], 16))] = keyspace.Epoch(number(values[1], 64))
+				past[keyspace.Bucket(number(values[0], 16))] = values
 			}
-			for i, claim := range ownership.Claims {
-				ownership.Claims[i].LastSeized = seized[claim.Bucket]
+			for i := range ownership.Claims {
+				if c := &ownership.Claims[i]; past[c.Bucket] != nil {
+					values := past[c.Bucket]
+					c.LastSeized, c.LastTaken, c.LastRows = keyspace.Epoch(number(values[1], 64)), keyspace.Epoch(number(values[2], 32)), origin.RowsDigest(number(values[3], 32))
+				}
 			}
 		}
 	}

@@ -180,7 +180,7 @@ func TestASubscriberCanBeAddedToAMigratedShard(t *testing.T) {
 	pgtest.Exec(t, m, setup.SQL(spec, 0, pgshard.TierRole))
 	pgtest.Exec(t, subscriber, tripsSQL+";"+setup.SubscriberSQL())
 	pgtest.Exec(t, subscriber, "CREATE SUBSCRIPTION copy CONNECTION "+sqltext.Literal(m.DSN)+" PUBLICATION everything")
-	shardtest.AwaitSQL(t, subscriber, "SELECT count(*) = 8 FROM freshet.released")
+	shardtest.AwaitSQL(t, subscriber, "SELECT count(*) = 12 FROM freshet.released")
 }
 
 func TestARowThatSlipsInBeforeTheTriggersIsFound(t *testing.T) {

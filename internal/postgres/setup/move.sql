@@ -322,6 +322,8 @@ BEGIN
   IF fresh THEN
     PERFORM freshet.drain();
     PERFORM set_config('freshet.moving', 'on', true) WHERE NOT at_risk;
+    UPDATE freshet.released past SET digest = r.digest FROM freshet.released r JOIN freshet.ownership o USING (bucket)
+    WHERE o.bucket = ANY (buckets) AND past.bucket = (~o.bucket) - 65536 AND r.digest & 0xFFFFFFFF = epoch AND r.digest <> epoch;
     UPDATE freshet.ownership SET owned = false, epoch = raised WHERE bucket = ANY (buckets);
     UPDATE freshet.shard SET epoch = raised WHERE epoch < raised;
     UPDATE freshet.released SET digest = NULL WHERE bucket = ANY (buckets);

@@ -235,7 +235,8 @@ func checkClosed(t *testing.T, conn *pgx.Conn, oids string) {
 func checkMigrated(t *testing.T, conn *pgx.Conn, table string) {
 	t.Helper()
 	for wrong, query := range map[string]string{
-		"lacks a trigger": `SELECT bool_or(4 <> (SELECT count(*) FROM pg_trigger WHERE tgrelid = c.oid AND tgname LIKE 'freshet%%' AND tgenabled = 'A'))
+		"lacks a trigger": `SELECT bool_or(4 + (relispartition AND NOT freshet.follows_ddl())::int
+			<> (SELECT count(*) FROM pg_trigger WHERE tgrelid = c.oid AND tgname LIKE 'freshet%%' AND tgenabled = 'A'))
 			FROM pg_class c WHERE '%s'::regclass IN (oid, pg_partition_root(oid))`,
 		"has a fit partition that is not listed": `SELECT EXISTS (SELECT FROM pg_partition_tree('%s') WHERE isleaf AND freshet.unpublishable(relid) IS NULL
 			AND relid NOT IN (SELECT prrelid FROM pg_publication_rel))`,

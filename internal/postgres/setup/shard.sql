@@ -108,6 +108,7 @@ BEGIN
   INSERT INTO freshet.released SELECT ~r.bucket, CASE WHEN owned AND r.digest = epoch THEN epoch ELSE unsplit.digest END
     FROM freshet.released r LEFT JOIN freshet.ownership USING (bucket) LEFT JOIN freshet.released unsplit ON unsplit.bucket = ~(r.bucket % have.buckets)
     WHERE r.bucket >= 0 ON CONFLICT DO NOTHING;
+  INSERT INTO freshet.released SELECT (~b) - 65536 FROM generate_series(0, want.buckets - 1) b ON CONFLICT DO NOTHING;
 
   IF NOT EXISTS (SELECT FROM pg_roles WHERE rolname = tier) THEN
     EXECUTE format('CREATE ROLE %I LOGIN REPLICATION', tier);
