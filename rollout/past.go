@@ -69,7 +69,7 @@ func (r run) has(part token.Part) bool { return part.Incarnation == r.incarnatio
 
 func (r run) spans(part token.Part) bool {
 	at := part.Place()
-	return !r.disowns(part) && r.sameDatabase(part) && at.Timeline == r.end.Timeline && r.floor() <= at.LSN && at.LSN <= r.end.LSN
+	return !r.hasOtherBadge(part) && r.sameDatabase(part) && at.Timeline == r.end.Timeline && r.floor() <= at.LSN && at.LSN <= r.end.LSN
 }
 
 func (r run) sameDatabase(part token.Part) bool {

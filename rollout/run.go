@@ -154,6 +154,10 @@ func (r run) witness() token.Part {
 
 // disowns reports whether a part is of another store.
 func (r run) disowns(part token.Part) bool {
+	return r.hasOtherBadge(part) && (len(r.Notes) == 0 || !slices.Contains(r.Notes[len(r.Notes)-1].Badges, part.Badge))
+}
+
+func (r run) hasOtherBadge(part token.Part) bool {
 	return part.Badge != 0 && r.badge != 0 && part.Badge != r.badge
 }
 

@@ -1,4 +1,4 @@
-# H510: No `LOST` for a database that was replaced while no node ran (partly open)
+# H510: No `LOST` for a database that was replaced while no node ran (open for a new server with no etcd)
 
 ## Found by
 An independent tester (a model), on real processes.
@@ -7,16 +7,26 @@ An independent tester (a model), on real processes.
 With the nodes stopped, a database was dropped, restored without schema `freshet`, and set up again. A recorded token got the older row.
 
 ## Cause
-The new set-up has a new badge. etcd's account then counted only if the server had started since, by a comparison of two machines' clocks. Otherwise its tokens passed for another store's.
+The new set-up has a new badge, so the old tokens passed for another store's. etcd's account counted only if the server had started since, by a comparison of two machines' clocks, and only for the runs in it.
 
 ## Fix
-The account always counts if it is of the same servers.
+A token is lost if its badge has ever held its shard's place, unless that shard was emptied or removed. Nodes know such badges from what they saw, from all of etcd's accounts, and from the comment of their role.
+The set-up lists them there, since a role outlasts its databases and travels with `pg_dumpall`.
 
-To count it on any servers was tried, and brought back [UC3](UC3.md). An account of one cluster, and another that was already running, are what both a corrected `url` and such a restore leave.
-In the first, the account's tokens belong to a store that lives on, and `LOST` would strip them from its sessions. That case is open, and so is a node with no etcd.
+A first fix counted an account only on the same servers, to spare [UC3](UC3.md)'s false alarm. That kept a silent loss, and is gone. The wider rule also reports a dump that is restored between two set-ups of one database, which was silent even under running nodes.
+
+## Still open
+A node with no etcd starts on a server that has nothing of the old one, or whose set-up may not comment on the role. It gets a token with an unknown badge. Either the token's database was replaced by this one, or it is a second store that the session also uses.
+The file, the server and the token are the same in both. An error for both would fail every session that spans two stores on such nodes, which the manual promises to serve. These were weighed, and not built:
+
+| Design | Against it |
+| --- | --- |
+| A badge that is a digest of the `url` | Two stores can have one `url`, and a rebuilt shard needs a new badge. |
+| An error until the operator declares a second store | It breaks programs that follow def741c's manual. |
+| A file on the node's disk | A container has none that lasts. |
 
 ## Cost
-A `url` that had named the wrong database of the right servers gives that store's tokens `LOST` once it is corrected.
+UC3 is open again. A set-up after `DROP SCHEMA freshet` gives earlier tokens `LOST`, though the rows may be the same.
 
 ## Test
-Two cases of `TestANodeThatStartsJudgesByTheAccount` fail without the fix. `TestADatabaseOnOtherServersThatWereAlreadyRunningEndsTheAccountsTokens` is expected to fail.
+Those of `replaced_database_test.go`, and `TestADatabaseOnOtherServersThatWereAlreadyRunningEndsTheAccountsTokens`, fail without the fix. `TestALoneNodeThatStartsOnAnotherServerEndsEarlierTokens` is expected to with new roles.

@@ -12,7 +12,7 @@ The recovered shard has no badge, or draws a new one. New nodes took the token f
 ## Fix
 A first fix took any badge that a shard's number had ever had for this store's. It gave false alarms that never ended, after a slip in the file ([UC3](UC3.md)) and after a shard was replaced ([UC5](UC5.md)), and was undone.
 
-Now a node whose shard has a badge with no [account](../runs.md) takes the last account under that number, and judges only the runs in it. It does not if that shard was emptied or abandoned, or if the present run
+[H510](H510.md) has the present rule. Before it, a node whose shard has a badge with no [account](../runs.md) takes the last account under that number, and judges only the runs in it. It does not if that shard was emptied or abandoned, or if the present run
 began before the account was written. A restore always begins a run, and the right store was usually running during a slip.
 
 A node without etcd has no account. That is part of [K4](K4.md).

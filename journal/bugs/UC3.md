@@ -1,19 +1,16 @@
-# UC3: False LOST for a store that a shard's URL had once led to
+# UC3: False LOST for a store that a shard's URL had once led to (open)
 
 ## Found by
 An independent tester (a model).
 
-## How it showed
-Nodes ran for 3 s with another store's URL. From then on, every token of that store got `LOST` from them, also after restarts.
+## How it shows
+Nodes ran for 3 s with another store's URL. From then on, every token of that store gets `LOST` from them, also after restarts.
 
 ## Cause
-The fix of [TY1](TY1.md) took any badge that was ever seen under a shard's number for this store's.
+Any badge that was ever seen under a shard's number counts as this store's. A corrected `url` leaves just what a restore to another server does, and there the writes are gone.
 
-## Fix
-That fix is undone.
-
-## Cost
-TY1 was open again, until a narrower fix. The field `Badges` is no longer written to etcd's `past/SHARD`, and is ignored there.
+## What was tried
+That rule was undone, which opened [TY1](TY1.md). Two narrower ones left [H510](H510.md). So it is back, and the operator ends the alarm by deleting the shard's accounts from etcd.
 
 ## Test
-`TestAStoreThatTheShardsURLOnceLedToIsAnotherStore` got `LOST` before. The tester's script holds now.
+`TestAStoreThatTheShardsURLOnceLedToIsAnotherStore` is expected to fail until the accounts are deleted, and must pass then.

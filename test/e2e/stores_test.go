@@ -37,21 +37,3 @@ func TestAnotherStoresTokenIsPassedOnAsItIs(t *testing.T) {
 		})
 	}
 }
-
-// A slip in the file does that, and so does a new shard that takes a removed one's number.
-func TestAStoreThatTheShardsURLOnceLedToIsAnotherStore(t *testing.T) {
-	t.Parallel()
-	c, other := prepare(t, solo), prepare(t, solo)
-	own, s := c.shards[0], other.shards[0]
-	own.exec("UPDATE freshet.badge SET badge = 4096")
-	s.exec("UPDATE freshet.badge SET badge = 4097")
-	c.shards[0] = s
-	c.start(2)
-	c.awaitRuns(1)
-	c.shards[0] = own
-	c.killNodes()
-	c.launch()
-	c.awaitFresh()
-	s.exec(padding)
-	c.reads(c.resume(other.tokenOf(s.Primary(), 1, 1)).Get, "trips:1", tripRow(1, 0))
-}

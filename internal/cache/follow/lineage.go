@@ -61,6 +61,7 @@ func (s *Shard) noteContents(facts *protocol.Facts) (restored bool) {
 	}
 	before := s.contents
 	s.contents = contents{s.next.History.System, o.Badge, o.Heritage, g.Contents()}
+	g.Succeed(before.badge)
 	if before.heritage == o.Heritage && before.noted != 0 {
 		s.contents.noted = before.noted
 	}

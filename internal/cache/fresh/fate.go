@@ -52,6 +52,8 @@ func (v *View) infer(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 	r := g.find(part)
 	if r == nil && !part.Open() && g.awaitsRecall(part) {
 		return doubtful, 0
+	} else if v.succeeds(part) {
+		return lostIf(v.confirmed(arrived)), 0
 	} else if r == nil && v.disowns(part) {
 		return alien, 0
 	} else if part.Open() && part.Incarnation == g.Current {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -35,6 +36,8 @@ type Lineage struct {
 	astrayOn wal.History
 	// recalled has etcd's accounts under the shard's number, until Recall has taken one in.
 	recalled []protocol.Remains
+	// badges are those of the set-ups that have held the shard's place.
+	badges []keyspace.Badge
 	// replaced is the last run of another database system, until this one's primary has been heard from.
 	replaced     *run
 	segmentBytes wal.LSN

@@ -22,6 +22,9 @@ func (g *Lineage) Heed(notes []origin.Note, heritage origin.Heritage) (news bool
 		return false
 	}
 	own, earlier := notes[len(notes)-1], notes[:len(notes)-1]
+	for _, badge := range own.Badges {
+		g.Succeed(badge)
+	}
 	g.runs = slices.Clone(g.runs)
 	current := &g.runs[len(g.runs)-1]
 	g.notes, current.Recovery = notes, own.Recovery

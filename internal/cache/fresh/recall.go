@@ -37,9 +37,14 @@ func (g *Lineage) Recalling() bool { return len(g.recalled) > 0 }
 // has answered since the account was read. Until then the account may be of a later one, which would seem cut short.
 // The shard has had its present heritage since a position.
 func (g *Lineage) Recall(badge keyspace.Badge, current protocol.Incarnation, since wal.LSN, answered bool) {
-	account := g.ownAccount(badge, current)
+	account := g.ownAccount(badge)
 	if account != nil && account.Booted != current.Booted && !answered {
 		return
+	}
+	for _, r := range g.recalled {
+		if !r.Removed && !r.Emptied {
+			g.Succeed(r.Badge)
+		}
 	}
 	g.recalled = nil
 	if account == nil {
@@ -65,16 +70,15 @@ func (g *Lineage) Recall(badge keyspace.Badge, current protocol.Incarnation, sin
 
 // ownAccount returns the account of the shard that has a badge, or nil.
 //
-// A restore to before the set-up loses the badge, so failing that it is the last account under the shard's number. But not if that
-// shard was removed, or was on other servers while the current run was already there. The URL may then have led to another store, which lives on.
-func (g *Lineage) ownAccount(badge keyspace.Badge, current protocol.Incarnation) *protocol.Remains {
+// A restore to before the set-up loses the badge, so failing that it is the last account under the shard's number. But not if that shard had left.
+func (g *Lineage) ownAccount(badge keyspace.Badge) *protocol.Remains {
 	for i, r := range g.recalled {
 		if r.Badge == badge && (badge != 0 || r.History.System == g.history.System) {
 			return &g.recalled[i]
 		}
 	}
 	last := slices.MaxFunc(g.recalled, func(a, b protocol.Remains) int { return cmp.Compare(a.Recorded, b.Recorded) })
-	if last.Removed || last.Emptied || current.Booted <= last.Recorded && !last.History.System.SameServers(g.history.System) {
+	if last.Removed || last.Emptied {
 		return nil
 	}
 	return &last
@@ -84,6 +88,9 @@ func (g *Lineage) ownAccount(badge keyspace.Badge, current protocol.Incarnation)
 // be long, and only the account's own cuts count.
 func (g *Lineage) awaitsRecall(part *token.Part) bool {
 	for _, account := range g.recalled {
+		if part.Badge != 0 && part.Badge == account.Badge && !account.Removed && !account.Emptied && g.Current != 0 {
+			return true
+		}
 		for _, r := range account.Runs {
 			if token.IncarnationOf(r.Booted) == part.Incarnation && (g.Current != 0 || r.Wrote.Lacks(part.Position.LSN)) {
 				return true

@@ -1,10 +1,8 @@
 package fresh
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/token"
@@ -128,9 +126,8 @@ func TestANodeThatStartsRemembersWhatTheRunAcknowledgedWithNoQuorum(t *testing.T
 func TestADatabaseOnOtherServersThatWereAlreadyRunningEndsTheAccountsTokens(t *testing.T) {
 	current := protocol.Incarnation{Booted: firstRun + 1, Resumed: 150}
 	v := starting(recorded(), newBadge, wal.History{System: 2, Timeline: 1}, current)
-	var broken error
-	if v.Lineage.Recall(newBadge, current, 0, true); fateOf(v, secondRun, 400) == alien {
-		broken = errors.New("the write passes for another store's")
+	v.Lineage.Recall(newBadge, current, 0, true)
+	if known, unknown := fateOf(v, secondRun, 400), fateOf(v, unseenRun, 400); known != lost || unknown != lost {
+		t.Errorf("a write of the account's run has fate %d, and one of a later run %d", known, unknown)
 	}
-	knownbug.Expect(t, "H510", broken)
 }

@@ -1,6 +1,9 @@
 package origin
 
-import "github.com/freshet/freshet/internal/model/wal"
+import (
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/wal"
+)
 
 // Note is a database's own record of a run of its primary. A run makes one before its first write to a cached table, or its first recorded token.
 // A list of them is oldest first, and ends with the present run, whether or not that has written.
@@ -23,6 +26,8 @@ type Note struct {
 	Recovered bool `codec:"ignorable"`
 	// Interlude is one that came after the note before, and before this run. It may have been of a restored copy.
 	Interlude Recovery
+	// Badges, in a list's last note, are those that the server remembers to have held the shard's place.
+	Badges []keyspace.Badge `codec:"ignorable" json:",omitempty"`
 }
 
 // Adjoins reports whether the run began in a segment that an earlier one had reached. After pg_resetwal none does.

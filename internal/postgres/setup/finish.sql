@@ -3,7 +3,7 @@ DO $$
 DECLARE
   first boolean := current_setting('freshet.was_dormant')::boolean OR freshet.holds_writes() AND NOT current_setting('freshet.held_before')::boolean;
 BEGIN
-  PERFORM freshet.check_address();
+  PERFORM freshet.check_address(), freshet.list_badge(current_setting('freshet.setup')::jsonb->>'role');
   IF first OR freshet.holds_writes() AND NOT freshet.unadmitted() THEN
     PERFORM setval('freshet.guarded_from', (freshet.log_end() - '0/0')::bigint) WHERE first;
     PERFORM freshet.note_run() WHERE NOT first; -- so that the writers' addresses are kept

@@ -183,9 +183,11 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT json_agg(json_build_object('Booted', booted, 'Began', began, 'Made', note <= made,
     'Reach', CASE WHEN note <= made THEN pg_sequence_last_value(freshet.note_field(note, 'reach')) END,
     'GuardedFrom', CASE WHEN freshet.holds_writes() THEN pg_sequence_last_value('freshet.guarded_from') ELSE 9223372036854775807 END,
+    'Badges', CASE WHEN last THEN freshet.listed_badges() END,
     'Contents', marks >> 41, 'Replaced', NOT freshet.same_contents(marks, own), 'Upgraded', marks >> 21 <> own >> 21,
     'Recovery', CASE WHEN booted = freshet.booted() AND own & 1 = 1 THEN own >> 1 & 0xFFFFF END, 'Recovered', marks & 1 = 1,
     'Interlude', CASE WHEN marks & 1 = 0 AND marks >> 21 = before >> 21 AND marks >> 1 <> before >> 1 THEN marks >> 1 & 0xFFFFF END) ORDER BY note)
-  FROM (SELECT *, lag(marks) OVER (ORDER BY note) AS before FROM freshet.notes_made() made, freshet.notes(made)) notes, freshet.run_marks() own
+  FROM (SELECT *, lag(marks) OVER (ORDER BY note) AS before, note = max(note) OVER () AS last
+    FROM freshet.notes_made() made, freshet.notes(made)) notes, freshet.run_marks() own
   WHERE (SELECT NOT pg_is_in_recovery())
 $$;

@@ -1,0 +1,32 @@
+-- A database that takes this one's place may come from a dump with no schema freshet. Its nodes must not take this one's tokens for another
+-- store's, and may have no etcd to remember them. So a line in the comment of their role, which outlasts any database, lists the last 15 badges.
+CREATE OR REPLACE FUNCTION freshet.badges_heading(shard integer) RETURNS text LANGUAGE sql STABLE
+  RETURN format('Freshet''s badges of shard %s in database %s:', shard, to_hex(hashname(current_database())));
+
+CREATE OR REPLACE FUNCTION freshet.listed_badges() RETURNS integer[]
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN ARRAY(SELECT number FROM freshet.badge b, pg_shdescription,
+      regexp_match(description, '^' || freshet.badges_heading(b.shard) || ' ([0-9]{1,5}(?: [0-9]{1,5})*)$', 'n') line,
+      unnest(string_to_array(line[1], ' ')::integer[]) number
+    WHERE classoid = 'pg_authid'::regclass AND objoid IN (SELECT oid FROM pg_roles JOIN freshet.tables ON rolname = reader) AND number < 65536);
+END
+$$;
+
+CREATE OR REPLACE FUNCTION freshet.list_badge(tier name) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  listed integer[] := freshet.listed_badges();
+  own    freshet.badge;
+BEGIN
+  SELECT * INTO own FROM freshet.badge;
+  IF own.badge <> ALL (listed) THEN
+    EXECUTE format('COMMENT ON ROLE %I IS %L', tier, array_to_string(
+      ARRAY(SELECT line FROM pg_roles, string_to_table(shobj_description(oid, 'pg_authid'), E'\n') line
+        WHERE rolname = tier AND NOT line ^@ freshet.badges_heading(own.shard))
+      || concat(freshet.badges_heading(own.shard), ' ', array_to_string(own.badge || listed[:14], ' ')), E'\n'));
+  END IF;
+EXCEPTION WHEN insufficient_privilege OR lock_not_available OR deadlock_detected THEN
+  RAISE LOG 'freshet: role % does not list this shard''s badge: %', tier, SQLERRM;
+END
+$$;
