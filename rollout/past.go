@@ -86,7 +86,7 @@ func (r run) keeps(part token.Part) bool {
 		return r.has(part)
 	}
 	note, next := r.Notes[i], r.Notes[i+1]
-	if note.Replaced || !note.Upgraded && !r.sameDatabase(part) {
+	if note.Replaced || slices.ContainsFunc(r.Notes[i+1:], origin.Note.FollowsReset) || !note.Upgraded && !r.sameDatabase(part) {
 		return false
 	}
 	// Past the record, a crash or a promotion may have been that of a restored copy.

@@ -1,4 +1,4 @@
-# H501: A clean restart on a full disk gave `LOST` (open with archiving)
+# H501: A clean restart on a full disk gave `LOST` (open where the log cannot be read)
 
 ## Found by
 An independent tester (a model), on real processes.
@@ -12,10 +12,12 @@ No statistics and no replay were taken for [a reset of the log](reset-log.md).
 ## Fix
 A reset also puts its checkpoint at the start of a new segment. So there was none if the checkpoint lies elsewhere, or if this run's note is in the segment of the last one's.
 
-With archiving, a clean stop switches segments too. The server then shows all that a reset does, and `LOST` is the answer that is never a wrong row. The WAL itself would tell, and was not tried.
+With archiving, a clean stop switches segments too. There [the log's files](H502.md) now tell, as they do after a crash and a restart that no node saw.
+
+Where they are gone or may not be read, the server shows all that a reset does, and `LOST` is the answer that is never a wrong row.
 
 ## Cost
 None.
 
 ## Test
-`TestARestartThatFindsNoStatisticsLosesNothing` fails without the fix, and is expected to after a switch.
+`TestARestartThatFindsNoStatisticsLosesNothing` and `TestACrashInANewSegmentAndARestartThatNoNodeSawLoseNothing` fail without the fixes. The latter is expected to once a segment is gone.

@@ -60,10 +60,60 @@ func TestARestartThatFindsNoStatisticsLosesNothing(t *testing.T) {
 		check(t, os.Remove(filepath.Join(s.Primary().DataDir, "pg_stat", "pgstat.stat")))
 		check(t, s.Primary().Start(t.Context()))
 		c.start(1)
+		c.reads(c.resume(survivor).Get, "trips:1", tripRow(1, 1))
+	})
+}
+
+// The checkpoint stands for one that saved the write's record and not its row.
+func TestAResetOfTheLogIsReportedThoughNoNodeSawTheNextRun(t *testing.T) {
+	variants(t, map[string]func(*shard){
+		"that crashes": (*shard).crash,
+		"that writes and stops": func(s *shard) {
+			s.setRev(2, 1)
+			s.restart(s.Primary())
+		},
+	}, func(t *testing.T, end func(*shard)) {
+		c := prepare(t, solo)
+		s := c.shards[0]
+		loser := c.tokenOf(s.Primary(), 1, 1)
+		s.exec("CHECKPOINT")
+		s.Primary().Kill()
+		check(t, s.Primary().ResetLog(t.Context()))
+		check(t, s.Primary().Start(t.Context()))
+		end(s)
+		later := c.tokenOf(s.Primary(), 3, 1)
+		s.exec("SELECT pg_switch_wal()")
+		s.crash()
+		c.start(1)
+		c.isToldOnce(loser, "trips:1", tripRow(1, 1))
+		c.reads(c.resume(later).Get, "trips:3", tripRow(3, 1))
+	})
+}
+
+func (s *shard) crash() {
+	s.t.Helper()
+	s.Primary().Kill()
+	check(s.t, s.Primary().Start(s.t.Context()))
+}
+
+func TestACrashInANewSegmentAndARestartThatNoNodeSawLoseNothing(t *testing.T) {
+	variants(t, map[string]int{"in the next": 1, "in a later one": 3}, func(t *testing.T, switches int) {
+		c := prepare(t, solo)
+		s := c.shards[0]
+		survivor := c.tokenOf(s.Primary(), 1, 1)
+		s.set(s.Primary(), "wal_keep_size", "0")
+		for range switches {
+			s.exec("SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()")
+		}
+		s.crash()
+		s.restart(s.Primary())
+		c.start(1)
 		_, err := c.answer(c.resume(survivor).Get, "trips:1")
-		if switched && errors.Is(err, freshet.ErrWriteLost) {
+		if switches == 1 || !errors.Is(err, freshet.ErrWriteLost) {
+			check(t, err)
+		}
+		if switches > 1 {
 			knownbug.Expect(t, "H501", err)
 		}
-		check(t, err)
 	})
 }

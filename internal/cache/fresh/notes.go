@@ -125,9 +125,12 @@ func (g *Lineage) notedFloor(name token.Incarnation) (floor wal.LSN) {
 }
 
 // resetSince reports whether pg_resetwal may have thrown log away since a note, which can then have outlived the rows.
-// If no node saw that start, all that shows is a recovery, and a log that goes on in a later segment.
+// If no node saw that start and its file is gone, all that shows is a recovery, and a log that goes on in a later segment.
 func (g *Lineage) resetSince(i int) bool {
 	note := g.notes[i]
+	if slices.ContainsFunc(g.notes[i+1:], origin.Note.FollowsReset) {
+		return true
+	}
 	if i+1 < len(g.notes) {
 		if next := g.notes[i+1]; g.missed(g.interlude(note, next)) && !g.promoted(note, next) && !next.Adjoins(note, g.segment()) {
 			return true

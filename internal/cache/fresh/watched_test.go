@@ -61,7 +61,7 @@ func TestARecordIsNoProofAfterWhatMayHaveBeenAResetOfTheLog(t *testing.T) {
 	if after(origin.Note{Booted: 2, Began: 1000, Interlude: 7}).reportsWrite(1, 401) == nil {
 		t.Error("a log that goes on in the same segment counts as reset")
 	}
-	t.Run("and a second crash", func(t *testing.T) {
+	t.Run("and a second crash, with no file to show it", func(t *testing.T) {
 		knownbug.Expect(t, "H502", after(origin.Note{Booted: 2, Began: nextSegment, Recovered: true}).reportsWrite(1, 401))
 	})
 }

@@ -26,14 +26,29 @@ type Note struct {
 	Recovered bool `codec:"ignorable"`
 	// Interlude is one that came after the note before, and before this run. It may have been of a restored copy.
 	Interlude Recovery
+	Link      Link `codec:"ignorable" json:",omitempty"`
 	// Badges, in a list's last note, are those that the server remembers to have held the shard's place.
 	Badges []keyspace.Badge `codec:"ignorable" json:",omitempty"`
 }
 
-// Adjoins reports whether the run began in a segment that an earlier one had reached. After pg_resetwal none does.
+// Link is what the files of the log showed of the time since the note before. The SQL function freshet.find_link has the same numbers.
+type Link uint8
+
+// The links.
+const (
+	LinkUnknown Link = iota
+	LinkUnbroken
+	// LinkBroken says that pg_resetwal has thrown log away, perhaps after a crash.
+	LinkBroken
+)
+
+// Adjoins reports whether no pg_resetwal came between the note before and this one. That always goes on to a later segment.
 func (n Note) Adjoins(earlier Note, segment wal.LSN) bool {
-	return !earlier.Replaced && n.Began/segment == max(earlier.Began, earlier.Reach)/segment
+	return n.Link == LinkUnbroken || !earlier.Replaced && n.Began/segment == max(earlier.Began, earlier.Reach)/segment
 }
+
+// FollowsReset reports whether a reset of the log came before the note.
+func (n Note) FollowsReset() bool { return n.Link == LinkBroken }
 
 // NoteStamp tells a present run's note from its others, and from those of other runs.
 type NoteStamp uint64

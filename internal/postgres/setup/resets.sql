@@ -1,0 +1,42 @@
+-- pg_resetwal can leave a run's record on the disk without the rows. If no node sees the next run, only the log tells that from a crash:
+-- a reset begins a segment with a record that has none before it. Recovery keeps that segment until the log has left it.
+
+-- Whether a file of the log begins so, or NULL if it is not that of a segment. Its header has 40 bytes.
+CREATE OR REPLACE FUNCTION freshet.begins_anew(file text, start bigint) RETURNS boolean
+LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+  SELECT substr(head, 17, 4) || substr(head, 49, 8) = '\x000000000000000000000000'
+  FROM pg_read_binary_file('pg_wal/' || file, 0, 56, true) head
+  WHERE substr(head, 41, 4) <> '\x00000000' AND substr(head, 9, 8) = (SELECT string_agg(substr(int8send(start), 9 - n, 1), '' ORDER BY n) FROM generate_series(1, 8) n)
+$$;
+
+-- The origin.Link from one note to the next, which this run is about to make.
+CREATE OR REPLACE FUNCTION freshet.find_link(note bigint, began bigint, own bigint) RETURNS bigint
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  unknown  CONSTANT bigint := 0;
+  unbroken CONSTANT bigint := 1;
+  broken   CONSTANT bigint := 2;
+  segment  CONSTANT bigint := pg_size_bytes(current_setting('wal_segment_size'));
+  marks    bigint := pg_sequence_last_value(freshet.note_field(note, 'marks'));
+  reached  bigint := greatest(pg_sequence_last_value(freshet.note_field(note, 'began')), pg_sequence_last_value(freshet.note_field(note, 'reach'))) / segment;
+  suspect  boolean; -- This run found no statistics, replayed nothing, and began with a segment.
+  anew     boolean;
+  seen     bigint;
+BEGIN
+  IF (marks >> 21 = own >> 21 AND began / segment > reached AND (pg_last_wal_replay_lsn() IS NOT NULL OR own >> 1 & 0xFFFFF <> 0 AND marks >> 1 <> own >> 1)) IS NOT TRUE THEN
+    RETURN unknown; -- Nothing looks like a reset after a crash.
+  END IF;
+  BEGIN
+    suspect := pg_last_wal_replay_lsn() IS NULL AND pg_stat_get_bgwriter_stat_reset_time() - pg_postmaster_start_time() BETWEEN '0' AND '1 min'
+      AND (SELECT redo_lsn = checkpoint_lsn AND (redo_lsn - '0/0') % segment <= 40 FROM pg_control_checkpoint());
+    SELECT bool_or(first), count(DISTINCT number) FILTER (WHERE NOT first) INTO anew, seen
+    FROM (SELECT name, ('x' || substr(name, 9, 8))::bit(32)::bigint * (4294967296 / segment) + ('x' || right(name, 8))::bit(32)::bigint AS number
+        FROM pg_ls_waldir() WHERE name ~ '^[0-9A-F]{24}$' OFFSET 0) files,
+      LATERAL (SELECT freshet.begins_anew(name, number * segment) WHERE number BETWEEN reached + 1 AND began / segment OFFSET 0) head(first);
+  EXCEPTION WHEN insufficient_privilege OR undefined_file THEN
+    NULL;
+  END;
+  -- The segment of the last checkpoint is always there.
+  RETURN CASE WHEN anew THEN broken WHEN seen = began / segment - reached OR suspect AND seen > 0 THEN unbroken WHEN suspect THEN broken ELSE unknown END;
+END
+$$;

@@ -1,0 +1,26 @@
+# rolled-back-token: No `LOST` after a rollback with memory (open for readers, and if no node saw it)
+
+## Found by
+The manual assumed it away.
+
+## How it showed
+A primary was rolled back under its run's name. Once its log had grown past a recorded token, that token got the older row, though the node had seen the rollback.
+
+## Cause
+The run writes a second log, and records its reach in the same note.
+
+## Fix
+A node that sees a rollback notes how far the lost log may have reached: a segment past what it knew. Each writer's token of that run before there is lost. Other nodes and etcd are told.
+
+## Still open
+In one history a session writes at 150, and the log goes on to 200. In the other the machine is rolled back to 100 while no node sees it, and other writes take it to 200.
+The token, the run's name and the notes are the same. The server's clock leaps, as it does after a pause. An error for both would be one for every token that is brought to a new node.
+A token with a random number from its record would tell them apart, if the database kept each such number for ever.
+
+A read's token is not judged so. Each read in the new log makes one at the same positions, so its session would be told again and again.
+
+## Cost
+Writes in the new log get a needless `LOST` until it has passed that position, or the server restarts. Until the restart, their reads take a slower path.
+
+## Test
+`TestAWriteThatARollbackWithMemoryDiscardedIsReported` fails without the fix, and is expected to for a new node.
