@@ -44,6 +44,8 @@ type Run struct {
 	Changed wal.LSN `codec:"ignorable" json:",omitempty"`
 	// Clean says that it began after a clean stop, so that Start is where the checkpoint of that begins.
 	Clean bool `codec:"ignorable" json:",omitempty"`
+	// Its machine was rolled back with its memory, so before RolledBack its name stands for two logs. That is zero if no node knows of any.
+	RolledBack wal.LSN `codec:"ignorable" json:",omitempty"`
 	// Watched says that some node was in touch with the keepers from its last answer until the next run's first.
 	Watched bool `codec:"ignorable" json:",omitempty"`
 }
@@ -89,6 +91,9 @@ func (r *Run) Learn(other *Run) bool {
 	if other.Watched && !r.Watched || other.Clean && !r.Clean {
 		r.Watched, r.Clean, further = r.Watched || other.Watched, r.Clean || other.Clean, true
 	}
+	if other.RolledBack > r.RolledBack {
+		r.RolledBack, further = other.RolledBack, true
+	}
 	r.Twin, r.Restored = max(twin, other.Twin), restored.Join(other.Restored)
 	if r.Recovery = cmp.Or(r.Recovery, other.Recovery); held < other.Held {
 		r.Recovery, r.NextXID = cmp.Or(other.Recovery, r.Recovery), other.NextXID
@@ -117,8 +122,9 @@ type Lineage struct {
 	History wal.History
 	// Rollbacks is as in Incarnation. A keeper that has not noticed one learns of it here.
 	Rollbacks Count
-	// Restored is that of the present run.
-	Restored Restored
+	// Restored and RolledBack are those of the present run.
+	Restored   Restored
+	RolledBack wal.LSN `codec:"ignorable" json:",omitempty"`
 	// Earlier is oldest first, as far as that is known.
 	Earlier []Run
 }
@@ -132,7 +138,8 @@ func (g Lineage) Of(booted origin.ServerTime, history wal.History) bool {
 func (g Lineage) Merge(other Lineage) (_ Lineage, news bool) {
 	g.Earlier = slices.Clone(g.Earlier)
 	restored := g.Restored.Join(other.Restored)
-	g.Restored, news = restored, restored != g.Restored
+	news = restored != g.Restored || other.RolledBack > g.RolledBack
+	g.Restored, g.RolledBack = restored, max(g.RolledBack, other.RolledBack)
 	next := 0
 	for _, theirs := range other.Earlier {
 		if i := g.index(&theirs); i >= 0 {

@@ -64,7 +64,7 @@ func (r *Remains) Outdates(other *Remains) bool {
 // SaysAsMuch reports whether two accounts differ at most in how far the current run has got, which changes with every write.
 func (r *Remains) SaysAsMuch(other *Remains) bool {
 	sameRun := func(a, b Run) bool {
-		sameCuts := a.Start == b.Start && a.Wrote == b.Wrote && a.Kept == b.Kept && a.UpgradedTo == b.UpgradedTo && (a.Twin == 0) == (b.Twin == 0) && a.Restored == b.Restored
+		sameCuts := a.Start == b.Start && a.Wrote == b.Wrote && a.Kept == b.Kept && a.UpgradedTo == b.UpgradedTo && (a.Twin == 0) == (b.Twin == 0) && a.Restored == b.Restored && a.RolledBack == b.RolledBack
 		sameQuorum := a.Safe == b.Safe || a.History.Equal(r.History) && max(a.Safe, b.Safe) != wal.Never
 		return a.Is(&b) && sameCuts && sameQuorum && a.Heritage == b.Heritage && a.Recovery == b.Recovery && a.HasWritten() == b.HasWritten() && (a.Held == b.Held && a.Watched == b.Watched || a.Booted == r.Booted)
 	}

@@ -119,7 +119,9 @@ func (s *Shard) adoptIncarnation(now clock.Instant, report *protocol.Report) boo
 	case theirs.Booted == ours.Booted:
 		// The same incarnation, which a keeper may only now have found to lack log.
 		// Its log also shrinks, any number of times, if its machine is rolled back, memory and all.
-		if theirs.Lost && !ours.Lost || theirs.Rollbacks > ours.Rollbacks || theirs.Seen > s.heldAt && theirs.Held < ours.Held {
+		if theirs.Rollbacks > ours.Rollbacks || theirs.Seen > s.heldAt && theirs.Held < ours.Held {
+			s.rollBack(now, report)
+		} else if theirs.Lost && !ours.Lost {
 			s.startOver(now, report)
 		}
 		if theirs.Lost && !theirs.Doubted {

@@ -168,8 +168,14 @@ func (s *Shard) isCurrentRun(report *protocol.Report) bool {
 
 // countRollback starts over. The keepers are followed again once they have been told of the count, and have started over too.
 func (s *Shard) countRollback(now clock.Instant, report *protocol.Report) {
-	s.startOver(now, report)
+	s.rollBack(now, report)
 	s.incarnation.Rollbacks++
+}
+
+// rollBack starts over in the same run.
+func (s *Shard) rollBack(now clock.Instant, report *protocol.Report) {
+	s.next.Lineage.RollBack(max(s.incarnation.Held, s.next.Applied))
+	s.startOver(now, report)
 }
 
 // dropAhead drops the entries that were read beyond the applied position, since no landmark speaks for them.

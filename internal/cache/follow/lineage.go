@@ -32,7 +32,8 @@ func (s *Shard) lineageFor(now clock.Instant, k *Link) *protocol.Lineage {
 		return nil
 	}
 	k.told = telling{now, booted, rollbacks}
-	return &protocol.Lineage{Booted: booted, History: s.next.History, Rollbacks: rollbacks, Restored: s.next.Lineage.Restored(), Earlier: s.next.Lineage.Earlier()}
+	return &protocol.Lineage{Booted: booted, History: s.next.History, Rollbacks: rollbacks, Restored: s.next.Lineage.Restored(),
+		RolledBack: s.next.Lineage.RolledBack(), Earlier: s.next.Lineage.Earlier()}
 }
 
 // learnLineage takes in what others know of the earlier runs, if that holds for the node's incarnation.
@@ -40,6 +41,7 @@ func (s *Shard) learnLineage(told *protocol.Lineage) {
 	if told != nil && told.Booted != 0 && told.Of(s.incarnation.Booted, s.next.History) {
 		s.next.Lineage.Learn(told.Earlier)
 		s.next.Lineage.Restore(told.Restored)
+		s.next.Lineage.NoteRolledBack(told.RolledBack)
 		s.publish()
 	}
 }

@@ -309,7 +309,7 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 	g.runs = slices.DeleteFunc(g.runs, func(r run) bool {
 		if r.Is(&current.Run) {
 			current.Start, current.Twin, current.Restored, current.Recovery = current.Start.Min(r.Start), r.Twin, r.Restored, r.Recovery
-			current.Changed, current.Clean = r.Changed, current.Clean || r.Clean
+			current.Changed, current.Clean, current.RolledBack = r.Changed, current.Clean || r.Clean, r.RolledBack
 			current.Interlude, current.InterludeAfter = r.Interlude, r.InterludeAfter
 		}
 		return r.Is(&current.Run)

@@ -1,0 +1,42 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/knownbug"
+)
+
+// The new log grows past the token, and has a record of its own there.
+func TestAWriteThatARollbackWithMemoryDiscardedIsReported(t *testing.T) {
+	variants(t, map[string]bool{"by a node that saw that": true, "by a new node": false}, func(t *testing.T, seen bool) {
+		c := prepare(t, solo)
+		s := c.shards[0]
+		s.pinStart()
+		restore := s.setAside()
+		if seen {
+			c.start(1)
+		}
+		s.exec(padding)
+		loser := c.tokenOf(s.Primary(), 1, 1)
+		if seen {
+			c.follows("trips:1", tripRow(1, 1))
+		}
+		restore()
+		if seen {
+			c.follows("trips:1", tripRow(1, 0))
+		}
+		s.exec(padding + "; DROP TABLE padding; " + padding)
+		c.tokenOf(s.Primary(), 2, 1)
+		if !seen {
+			c.start(1)
+			knownbug.Expect(t, "rolled-back-token", c.untold(c.resume(loser), "trips:1"))
+		}
+		c.follows("trips:2", tripRow(2, 1))
+		c.isToldOnce(loser, "trips:1", tripRow(1, 0))
+
+		for range 2 {
+			s.exec("SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()")
+		}
+		c.reads(c.resume(c.tokenOf(s.Primary(), 3, 1)).Get, "trips:3", tripRow(3, 1))
+	})
+}
