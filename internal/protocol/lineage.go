@@ -98,7 +98,7 @@ func (r *Run) Learn(other *Run) bool {
 	if r.Recovery = cmp.Or(r.Recovery, other.Recovery); held < other.Held {
 		r.Recovery, r.NextXID = cmp.Or(other.Recovery, r.Recovery), other.NextXID
 	}
-	if r.Interlude == 0 && other.Interlude != 0 {
+	if r.Interlude == 0 && other.Interlude != 0 || r.InterludeAfter == 0 && other.InterludeAfter != 0 {
 		r.Interlude, r.InterludeAfter, further = other.Interlude, other.InterludeAfter, true
 	}
 	idler := other.Idle.Through > r.Idle.Through

@@ -74,7 +74,12 @@ func (g *Lineage) floor() wal.LSN { return max(g.Restored().At, g.tableRestored)
 func (g *Lineage) measureFloors() {
 	floor := g.tableRestored
 	for i, r := range slices.Backward(g.runs) {
-		noted := g.notedFloor(r.name)
+		noted, n := g.notedFloor(r.name), g.noteOf(r.name)
+		// A recovery or a snapshot may have undone the restore. The run's note is then not from a dump, nor from a set-up after one.
+		if r.Restored.At > min(r.shared, r.Wrote.Replayed) && noted == 0 && (n > 0 || n == 0 && i == 0) {
+			g.runs[i].floor = max(floor, g.notedFrom())
+			continue
+		}
 		if noted != wal.Never && r.Restored.At != 0 {
 			noted = 0 // A note is made only at the first write, so nodes may have a closer bound.
 		}

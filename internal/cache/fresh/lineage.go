@@ -81,6 +81,8 @@ type run struct {
 	since wal.LSN
 	// The notes do not show its log to survive from unnoted on, unless that is zero.
 	unnoted wal.LSN
+	// disinherited says that they do not even show the log that it began with.
+	disinherited bool
 	// A dump has replaced what it wrote before floor.
 	floor wal.LSN
 }

@@ -28,7 +28,7 @@ func (g *Lineage) Heed(notes []origin.Note, heritage origin.Heritage) (news bool
 	g.runs = slices.Clone(g.runs)
 	current := &g.runs[len(g.runs)-1]
 	g.notes, current.Recovery = notes, own.Recovery
-	if own.Interlude != 0 && len(earlier) > 0 {
+	if len(earlier) > 0 && (own.Interlude != 0 || current.InterludeAfter == 0) {
 		current.Interlude, current.InterludeAfter = own.Interlude, earlier[len(earlier)-1].Booted
 	}
 	// A probe that first came after a checkpoint gave only a bound.
@@ -146,28 +146,48 @@ func (g *Lineage) measureNotes() {
 	}
 	for i := range len(g.runs) - 1 {
 		r := &g.runs[i]
-		end := wal.Never
+		end, inherited := wal.Never, g.inheritedEnd(r)
 		switch n := g.noteOf(r.name); {
 		case r.History.System != g.history.System && !g.upgraded(r):
 		case n >= 0:
 			end = g.notedEnd(n)
 			r.NoteChange(min(r.Wrote.Replayed, r.shared))
 		case r.Start.Replayed < max(g.notedFrom(), g.notes[0].GuardedFrom) && !g.mayHaveLostToTwin(r):
-			continue // It is older than they are, or needed none.
+			if inherited == wal.Never {
+				continue // It is older than they are, or needed none.
+			}
 		case r.HasWritten() || !r.seenToItsEnd(&g.runs[i+1]):
 			end = r.Start.Replayed
 		}
-		if r.unnoted = 0; end < r.shared {
+		r.unnoted, r.disinherited = 0, inherited != wal.Never
+		if end = min(end, inherited); end < r.shared {
 			r.unnoted = end + 1
 		}
 	}
+}
+
+// inheritedEnd returns how much is left of the log that a run with no note began with, or Never if nothing shows that to be cut short.
+func (g *Lineage) inheritedEnd(r *run) wal.LSN {
+	began := r.Start.Replayed
+	if r.InterludeAfter == 0 || g.noteOf(r.name) >= 0 || began > r.shared || began < g.notedFrom() {
+		return wal.Never
+	}
+	n := g.noteOf(token.IncarnationOf(r.InterludeAfter))
+	if n < 0 {
+		return 0
+	} else if n == len(g.notes)-1 {
+		return wal.Never
+	} else if next := g.notes[n+1]; next.Began < began || next.Interlude != r.Interlude && g.missed(next.Interlude) && !g.promoted(g.notes[n], next) {
+		return g.notedEnd(n)
+	}
+	return wal.Never
 }
 
 // seam returns where the log ends that a writer's part of a run can stand for, or else a reader's. Keepers see to it that both lie in the run's own log.
 func (r *run) seam(writer bool) wal.Seam {
 	seam := r.Wrote
 	// A run with no write before the fork has no note, and its readers saw the rows that it began with.
-	if idle := !writer && r.Watched && (!r.HasWritten() || r.Changed > r.shared); r.unnoted != 0 && !idle {
+	if idle := !writer && r.Watched && !r.disinherited && (!r.HasWritten() || r.Changed > r.shared); r.unnoted != 0 && !idle {
 		seam.Replayed = min(seam.Replayed, r.unnoted-1)
 	}
 	// A replica's bound may lie one byte into a record that never came.

@@ -22,7 +22,7 @@ type Note struct {
 	Contents           Contents `codec:"ignorable"`
 	// Recovery is the present run's own, if it has had one.
 	Recovery Recovery
-	// Recovered says that the run began with one, or as a replica.
+	// Recovered says that the run began with one, or as a replica, or that its statistics no longer tell.
 	Recovered bool `codec:"ignorable"`
 	// Interlude is one that came after the note before, and before this run. It may have been of a restored copy.
 	Interlude Recovery

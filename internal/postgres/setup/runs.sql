@@ -68,15 +68,16 @@ $$;
 -- Three digests of 20 bits, and a flag:
 --  1. The contents.
 --  2. The cluster.
---  3. The last recovery from a crash, or 0 if unknown. That resets all statistics at one instant, and a clean stop keeps them.
+--  3. The last recovery from a crash, or 0 if unknown. That resets all statistics at one instant, and a clean stop keeps them. A user resets each kind in turn.
 --  4. Whether this run has itself recovered, or been a replica.
 CREATE OR REPLACE FUNCTION freshet.run_marks() RETURNS bigint
 LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
   SELECT (freshet.contents_id() << 41) | (freshet.cluster_id() % 1048573 << 21)
-    | CASE WHEN reset = ALL (ARRAY[(pg_stat_get_archiver()).stats_reset, (pg_stat_get_wal()).stats_reset])
-      THEN 1 + (extract(epoch FROM reset) * 1000000)::bigint % 1048573 << 1 ELSE 0 END
+    | CASE WHEN at_once THEN 1 + (extract(epoch FROM reset) * 1000000)::bigint % 1048573 << 1 ELSE 0 END
     | (reset >= pg_postmaster_start_time() OR pg_last_wal_replay_lsn() IS NOT NULL)::integer
-  FROM pg_stat_get_bgwriter_stat_reset_time() reset
+  FROM (SELECT reset, count(*) > 1 AND max(kind) > 2 AS at_once -- A user's reset of all kinds can take the first two in one microsecond.
+    FROM unnest(ARRAY[(pg_stat_get_archiver()).stats_reset, pg_stat_get_bgwriter_stat_reset_time(), (SELECT min(stats_reset) FROM pg_stat_get_slru()), (pg_stat_get_wal()).stats_reset])
+      WITH ORDINALITY AS kinds(reset, kind) GROUP BY reset ORDER BY reset LIMIT 1) oldest
 $$;
 
 -- Whether the rows of some earlier marks are still those of the present ones. Two fresh clusters give one dump the same oids, so across clusters the digest is not enough.
@@ -187,7 +188,7 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     'Link', CASE WHEN note <= made THEN pg_sequence_last_value(freshet.note_field(note, 'link')) ELSE freshet.find_link(made, began, marks) END,
     'Badges', CASE WHEN last THEN freshet.listed_badges() END,
     'Contents', marks >> 41, 'Replaced', NOT freshet.same_contents(marks, own), 'Upgraded', marks >> 21 <> own >> 21,
-    'Recovery', CASE WHEN booted = freshet.booted() AND own & 1 = 1 THEN own >> 1 & 0xFFFFF END, 'Recovered', marks & 1 = 1,
+    'Recovery', CASE WHEN booted = freshet.booted() AND own & 1 = 1 THEN own >> 1 & 0xFFFFF END, 'Recovered', marks & 1 = 1 OR marks >> 1 & 0xFFFFF = 0,
     'Interlude', CASE WHEN marks & 1 = 0 AND marks >> 21 = before >> 21 AND marks >> 1 <> before >> 1 THEN marks >> 1 & 0xFFFFF END) ORDER BY note)
   FROM (SELECT *, lag(marks) OVER (ORDER BY note) AS before, note = max(note) OVER () AS last
     FROM freshet.notes_made() made, freshet.notes(made)) notes, freshet.run_marks() own

@@ -1,0 +1,28 @@
+package fresh
+
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// Run 2 begins at 1000 and writes nothing. A session reads there what run 1 wrote at 800.
+func TestAnIdleRunsReaderIsKeptOnlyWithTheLogThatItBeganWith(t *testing.T) {
+	first, last := origin.Note{Booted: 1, Began: 100}, origin.Note{Booted: 4, Began: 5000}
+	for name, c := range map[string]struct {
+		notes []origin.Note
+		want  fate
+	}{
+		"after a restart":                   {[]origin.Note{first, last}, familiar},
+		"after a copy that wrote":           {[]origin.Note{first, {Booted: 3, Began: 500, Recovered: true}, last}, lost},
+		"after a copy that only recovered":  {[]origin.Note{first, {Booted: 4, Began: 5000, Interlude: 7}}, lost},
+		"after a copy from before that run": {[]origin.Note{{Booted: 9, Began: 50}, last}, lost},
+	} {
+		v := viewAfter(writes(2, 1000, 1100), heeds(first, origin.Note{Booted: 2, Began: 1000}), watches, writes(4, 5000, 5100), heeds(c.notes...))
+		if got, _ := v.judge(&token.Part{Incarnation: token.IncarnationOf(2), Position: wal.Position{Timeline: 1, LSN: 800}}, arrival); got != c.want {
+			t.Errorf("%s: fate %d, want %d", name, got, c.want)
+		}
+	}
+}
