@@ -1,11 +1,9 @@
 package cache
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/freshet/freshet/internal/cache/memory"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -83,11 +81,9 @@ func TestATokenFromBeforeARollbackOfARunningPrimaryIsNotServed(t *testing.T) {
 	c.primaryHolds(300, &protocol.Feed{To: 300, Commits: []origin.Commit{changing(160, "t:1")}})
 
 	var answer Answer
-	var broken error
 	if c.Try(&Read{Key: []byte("t:1"), Mode: Session, Arrived: c.now, Token: token.Append(nil, []token.Part{written})}, &answer) && answer.Status == Found {
-		broken = errors.New("the row was served with no word of the lost write")
+		t.Error("the row was served with no word of the lost write")
 	}
-	knownbug.Assumed(t, "K3", broken)
 }
 
 func TestADoubtAboutAPromotionIsOverruledOnlyForAReplicaThatHadAllThatWasApplied(t *testing.T) {

@@ -58,7 +58,7 @@ type Restored struct {
 
 // Join returns the later of two restores, or the closer bound of one.
 func (r Restored) Join(other Restored) Restored {
-	if (r.Heritage == other.Heritage) == (other.At < r.At) {
+	if r.Heritage.SameTable(other.Heritage) == (other.At < r.At) {
 		return other
 	}
 	return r

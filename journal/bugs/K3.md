@@ -92,7 +92,7 @@ If the old primary had been silent for a second by then, the entries still go. `
 
 ## Still open
 
-A session gets no `LOST` once the log has grown back to its token. A second reader (a model) checked that this has no fix:
+[Writers are told](rolled-back-token.md) of a rollback that a node saw, at the price of needless alarms. A second reader (a model) checked that no rule is exact:
 
 1. Session S adds 1 to a row, and gets its token. The machine is rolled back. Another session adds 1 to that row. S must get `LOST`.
 2. The machine is rolled back, and only then does S add 1 to the row. S must not.
@@ -119,4 +119,4 @@ The exception: an `async` primary restarts, scouts are refused and only uncached
 The simulator fails with the flaw `continuity`. `TestATokenPastTheEndOfItsOwnRunIsLost`.
 `TestRandomRollbacksLeaveNoStaleRow` rolls back the primary and any of its replicas, with or without scouts, while the nodes are paused, and then kills some. With the flaw `landmark` it gets a stale row.
 `TestRowsDoNotOutliveARollbackThatNoProbeSaw` and `TestRowsDoNotOutliveARollbackAndTheirKeepers` imitate a rollback on a real server, by pinning its start time. `TestEntriesOutliveALapseWithNoRollback` is their opposite.
-No real virtual machine was rolled back. Expected to fail: `TestATokenFromBeforeARollbackOfARunningPrimaryIsNotServed`.
+No real virtual machine was rolled back.

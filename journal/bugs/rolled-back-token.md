@@ -15,7 +15,7 @@ A node that sees a rollback notes how far the lost log may have reached: a segme
 ## Still open
 In one history a session writes at 150, and the log goes on to 200. In the other the machine is rolled back to 100 while no node sees it, and other writes take it to 200.
 The token, the run's name and the notes are the same. The server's clock leaps, as it does after a pause. An error for both would be one for every token that is brought to a new node.
-A token with a random number from its record would tell them apart, if the database kept each such number for ever.
+[K3](K3.md) has why no token can tell them apart.
 
 A read's token is not judged so. Each read in the new log makes one at the same positions, so its session would be told again and again.
 
@@ -23,4 +23,4 @@ A read's token is not judged so. Each read in the new log makes one at the same 
 Writes in the new log get a needless `LOST` until it has passed that position, or the server restarts. Until the restart, their reads take a slower path.
 
 ## Test
-`TestAWriteThatARollbackWithMemoryDiscardedIsReported` fails without the fix, and is expected to for a new node.
+`TestATokenFromBeforeARollbackOfARunningPrimaryIsNotServed` was expected to fail, and passes. `TestAWriteThatARollbackWithMemoryDiscardedIsReported` is expected to for a new node.

@@ -1,6 +1,12 @@
 package e2e
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/protocol"
+)
 
 func TestARestoreIsReportedThoughTheStatisticsWereResetAfterIt(t *testing.T) {
 	variants(t, map[string]string{
@@ -23,17 +29,53 @@ func TestARestoreIsReportedThoughTheStatisticsWereResetAfterIt(t *testing.T) {
 }
 
 func TestAWriteIsKeptOnceTheRestoreOfADumpOverItIsUndone(t *testing.T) {
+	variants(t, map[string]int{"under a running node": 1, "while none runs": 2}, func(t *testing.T, nodes int) {
+		c := deploy(t, layout{nodes: nodes})
+		s := c.shards[0]
+		restoreDump := s.dump()
+		survivor := c.tokenOf(s.Primary(), 1, 1)
+		copied := s.copyRunning(s.Primary())
+		restoreDump("--single-transaction")
+		c.follows("trips:1", tripRow(1, 0))
+		loser := c.tokenOf(s.Primary(), 2, 1)
+		if nodes > 1 {
+			c.awaitAccount(func(account protocol.Remains) bool { return account.Runs[len(account.Runs)-1].Restored.At != 0 })
+			c.killNodes()
+		}
+		s.restoreFrom(copied, s.Primary())
+		later := c.tokenOf(s.Primary(), 3, 1)
+		if nodes > 1 {
+			c.launch()
+		}
+		c.follows("trips:1", tripRow(1, 1))
+		c.reads(c.resume(survivor).Get, "trips:1", tripRow(1, 1))
+		c.reads(c.resume(later).Get, "trips:3", tripRow(3, 1))
+		c.isToldOnce(loser, "trips:2", tripRow(2, 0))
+	})
+}
+
+// pg_repack gives each row a new transaction id, and leaves the table its oid.
+func TestARepackOfTheSetUpsTablesLosesNothing(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, solo)
 	s := c.shards[0]
-	restoreDump := s.dump()
 	survivor := c.tokenOf(s.Primary(), 1, 1)
-	copied := s.copyRunning(s.Primary())
-	restoreDump("--single-transaction")
-	c.follows("trips:1", tripRow(1, 0))
-	loser := c.tokenOf(s.Primary(), 2, 1)
-	s.restoreFrom(copied, s.Primary())
 	c.follows("trips:1", tripRow(1, 1))
-	c.reads(c.resume(survivor).Get, "trips:1", tripRow(1, 1))
-	c.isToldOnce(loser, "trips:2", tripRow(2, 0))
+	s.exec("UPDATE freshet.badge SET badge = badge")
+	s.restart(s.Primary()) // The node reads the row again.
+	c.awaitNewerProof()
+	c.reads(c.resume(survivor).GetStrict, "trips:1", tripRow(1, 1))
+}
+
+func TestADumpOfAllTablesDataIsReported(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, solo)
+	s := c.shards[0]
+	badge := pgtest.Value[int](t, s.Primary(), "SELECT badge FROM freshet.badge")
+	loser := c.tokenOf(s.Primary(), 1, 1)
+	s.exec(fmt.Sprintf("TRUNCATE freshet.badge; INSERT INTO freshet.badge VALUES (0, %d); UPDATE trips SET rev = 0", badge))
+	s.restart(s.Primary())
+	c.follows("trips:1", tripRow(1, 0))
+	c.awaitNewerProof()
+	c.isToldOnce(loser, "trips:1", tripRow(1, 0))
 }

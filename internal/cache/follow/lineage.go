@@ -64,10 +64,10 @@ func (s *Shard) noteContents(facts *protocol.Facts) (restored bool) {
 	before := s.contents
 	s.contents = contents{s.next.History.System, o.Badge, o.Heritage, g.Contents()}
 	g.Succeed(before.badge)
-	if before.heritage == o.Heritage && before.noted != 0 {
+	if before.heritage.SameTable(o.Heritage) && before.noted != 0 {
 		s.contents.noted = before.noted
 	}
-	restored = before.system == s.contents.system && before.badge == o.Badge && before.heritage != o.Heritage
+	restored = before.system == s.contents.system && before.badge == o.Badge && !before.heritage.SameTable(o.Heritage)
 	if restored {
 		g.RestoreSince(before.noted, protocol.Restored{Heritage: o.Heritage, At: facts.Since})
 	}

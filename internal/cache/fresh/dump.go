@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -21,18 +22,25 @@ func (g *Lineage) Restore(restored protocol.Restored) {
 	g.measure()
 }
 
-// RestoreSince is Restore for a node that knows only that it came after some contents. The notes may tell which runs were before it.
+// RestoreSince is Restore for a node that knows only that it came after some contents. The notes may tell which runs were before it,
+// or that the store has instead gone back to earlier contents.
 func (g *Lineage) RestoreSince(before origin.Contents, restored protocol.Restored) {
-	if before == 0 || before == g.Contents() || !slices.ContainsFunc(g.notes, func(n origin.Note) bool { return n.Replaced }) {
+	if before == 0 || before == g.Contents() || !slices.ContainsFunc(g.notes, func(n origin.Note) bool { return n.Replaced || token.IncarnationOf(n.Booted) != g.Current }) {
 		g.Restore(restored)
 		return
 	}
 	g.runs = slices.Clone(g.runs)
 	for i := range g.runs {
-		if r := &g.runs[i]; g.noteOf(r.name) < 0 {
+		r := &g.runs[i]
+		switch n, floor := g.noteOf(r.name), g.notedFloor(r.name); {
+		case n < 0:
 			r.cut(wal.SeamAt(wal.Reset), true)
-		} else if floor := g.notedFloor(r.name); floor != 0 {
+		case floor != 0:
 			r.Restored = r.Restored.Join(protocol.Restored{Heritage: restored.Heritage, At: floor})
+		case !g.isCurrent(i) && g.notes[n].Began < r.Restored.At && !r.Restored.Heritage.SameTable(restored.Heritage):
+			r.cut(wal.SeamAt(r.Restored.At-1), true) // The store has gone back to before that dump.
+		case r.Booted == g.notes[0].Booted: // A dump with no notes may have been set up in this run.
+			r.Restored = r.Restored.Join(protocol.Restored{Heritage: restored.Heritage, At: g.notes[0].Began})
 		}
 	}
 	g.measure()

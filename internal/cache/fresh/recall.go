@@ -64,7 +64,7 @@ func (g *Lineage) Recall(badge keyspace.Badge, current protocol.Incarnation, sin
 	g.Learn(then.Earlier())
 	g.Restore(then.Restored())
 	g.NoteRolledBack(then.RolledBack())
-	if account.Badge == badge && account.History.System == g.history.System && heritage != 0 && heritage != current.Heritage {
+	if account.Badge == badge && account.History.System == g.history.System && heritage != 0 && !heritage.SameTable(current.Heritage) {
 		g.RestoreSince(contentsOf(account.Notes), protocol.Restored{Heritage: current.Heritage, At: since})
 	}
 }

@@ -251,6 +251,9 @@ type Ownership struct {
 // Heritage identifies the very row that holds a shard's badge. It outlives pg_upgrade, and not a dump or a new set-up.
 type Heritage uint64
 
+// SameTable reports whether two are of one table, by its oid in the upper half. A dump makes that anew, and pg_repack only the row.
+func (h Heritage) SameTable(other Heritage) bool { return h>>32 == other>>32 }
+
 // Claim says that a shard took or released a bucket at an epoch.
 type Claim struct {
 	Bucket keyspace.Bucket

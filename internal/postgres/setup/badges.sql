@@ -30,3 +30,14 @@ EXCEPTION WHEN insufficient_privilege OR lock_not_available OR deadlock_detected
   RAISE LOG 'freshet: role % does not list this shard''s badge: %', tier, SQLERRM;
 END
 $$;
+
+-- A dump of only data is loaded into tables that have been emptied, and which keep their oids.
+CREATE OR REPLACE FUNCTION freshet.note_emptying() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM freshet.note_restore() WHERE TG_RELID = 'freshet.badge'::regclass AND NOT EXISTS (SELECT FROM freshet.badge);
+  RETURN NULL;
+END
+$$;
+CREATE OR REPLACE TRIGGER note_emptying AFTER DELETE OR TRUNCATE ON freshet.badge EXECUTE FUNCTION freshet.note_emptying();
+ALTER TABLE freshet.badge ENABLE ALWAYS TRIGGER note_emptying;
