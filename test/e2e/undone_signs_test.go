@@ -62,20 +62,18 @@ func TestARepackOfTheSetUpsTablesLosesNothing(t *testing.T) {
 	survivor := c.tokenOf(s.Primary(), 1, 1)
 	c.follows("trips:1", tripRow(1, 1))
 	s.exec("UPDATE freshet.badge SET badge = badge")
-	s.restart(s.Primary()) // The node reads the row again.
-	c.awaitNewerProof()
-	c.reads(c.resume(survivor).GetStrict, "trips:1", tripRow(1, 1))
+	s.exec("ALTER TABLE trips ADD COLUMN repacked int; UPDATE trips SET rev = 1 WHERE id = 2") // The node reads the row again.
+	c.follows("trips:2", `{"id":2,"rev":1,"repacked":null}`)
+	c.reads(c.resume(survivor).Get, "trips:1", `{"id":1,"rev":1,"repacked":null}`)
 }
 
 func TestADumpOfAllTablesDataIsReported(t *testing.T) {
 	t.Parallel()
-	c := deploy(t, solo)
+	c := prepare(t, solo)
 	s := c.shards[0]
 	badge := pgtest.Value[int](t, s.Primary(), "SELECT badge FROM freshet.badge")
 	loser := c.tokenOf(s.Primary(), 1, 1)
 	s.exec(fmt.Sprintf("TRUNCATE freshet.badge; INSERT INTO freshet.badge VALUES (0, %d); UPDATE trips SET rev = 0", badge))
-	s.restart(s.Primary())
-	c.follows("trips:1", tripRow(1, 0))
-	c.awaitNewerProof()
+	c.start(1)
 	c.isToldOnce(loser, "trips:1", tripRow(1, 0))
 }

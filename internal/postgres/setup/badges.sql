@@ -33,9 +33,9 @@ $$;
 
 -- A dump of only data is loaded into tables that have been emptied, and which keep their oids.
 CREATE OR REPLACE FUNCTION freshet.note_emptying() RETURNS trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM freshet.note_restore() WHERE TG_RELID = 'freshet.badge'::regclass AND NOT EXISTS (SELECT FROM freshet.badge);
+  PERFORM freshet.note_restore() WHERE NOT EXISTS (SELECT FROM freshet.badge);
   RETURN NULL;
 END
 $$;

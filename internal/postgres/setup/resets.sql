@@ -4,9 +4,9 @@
 -- Whether a file of the log begins so, or NULL if it is not that of a segment. Its header has 40 bytes.
 CREATE OR REPLACE FUNCTION freshet.begins_anew(file text, start bigint) RETURNS boolean
 LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-  SELECT substr(head, 17, 4) || substr(head, 49, 8) = '\x000000000000000000000000'
+  SELECT substr(head, 17, 4) || substr(head, 49, 8) = decode(repeat('00', 12), 'hex')
   FROM pg_read_binary_file('pg_wal/' || file, 0, 56, true) head
-  WHERE substr(head, 41, 4) <> '\x00000000' AND substr(head, 9, 8) = (SELECT string_agg(substr(int8send(start), 9 - n, 1), '' ORDER BY n) FROM generate_series(1, 8) n)
+  WHERE substr(head, 41, 4) <> int4send(0) AND substr(head, 9, 8) = (SELECT string_agg(substr(int8send(start), 9 - n, 1), '' ORDER BY n) FROM generate_series(1, 8) n)
 $$;
 
 -- The origin.Link from one note to the next, which this run is about to make.
