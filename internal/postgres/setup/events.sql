@@ -88,6 +88,7 @@ BEGIN
   GET DIAGNOSTICS context = PG_CONTEXT;
   changed := freshet.made_way(context) || freshet.commanded(TG_TAG);
   IF changed <> '{}' THEN -- An application may make and drop a temporary table for each job.
+    PERFORM freshet.vet_leavers(changed) WHERE TG_TAG ~ 'TABLE|CREATE SCHEMA';
     changed := freshet.concerned(changed);
   END IF;
   IF changed <> '{}' AND TG_TAG = 'COMMENT' THEN -- It changes nothing else, and must lock no partition's table.

@@ -4,10 +4,20 @@
 DO $$
 DECLARE
   records regclass[] := ARRAY(SELECT oid FROM pg_class WHERE relnamespace = 'freshet'::regnamespace AND relkind = 'r' ORDER BY oid);
+  sealed  regclass[] := '{freshet.released, freshet.shard}';
+  altered regclass[] := '{freshet.tables, freshet.badge, freshet.ownership}';
   command text;
 BEGIN
-  -- Readers go on; a second run of this script, or a move, waits.
-  LOCK freshet.released, freshet.shard IN EXCLUSIVE MODE;
+  -- Readers go on; a second run of this script, or a move, waits. The script's triggers would take the second lock.
+  BEGIN
+    EXECUTE format('LOCK %s IN EXCLUSIVE MODE; LOCK %s IN SHARE ROW EXCLUSIVE MODE', array_to_string(sealed, ', '), array_to_string(altered, ', '));
+  EXCEPTION WHEN lock_not_available THEN
+    RAISE 'another transaction has locked Freshet''s tables (%); run this script again when it has ended, or end it with pg_terminate_backend', coalesce((
+      SELECT string_agg(DISTINCT coalesce('process ' || pid || ' of role ' || quote_ident(usename), 'a prepared one'), ', ') FROM pg_locks LEFT JOIN pg_stat_activity USING (pid)
+      WHERE (relation = ANY (sealed) OR relation = ANY (altered) AND mode <> 'RowShareLock') AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+        AND granted AND mode NOT IN ('AccessShareLock', 'SIReadLock') AND pid IS DISTINCT FROM pg_backend_pid()), 'it has just ended')
+      USING ERRCODE = 'lock_not_available';
+  END;
   EXECUTE format('LOCK %s IN ROW EXCLUSIVE MODE', array_to_string(records, ', '));
   FOR command IN
     SELECT format('ALTER TABLE %s DROP CONSTRAINT %I', conrelid::regclass, conname) FROM pg_constraint WHERE confrelid = ANY (records) AND conparentid = 0

@@ -2,10 +2,8 @@ package setup_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
@@ -41,9 +39,5 @@ func TestASetUpNamesTheStrangerWhoseLockFailsIt(t *testing.T) {
 	m := start(t, specOf(2), 0)
 	stranger := pgtest.Connect(t, m.DSN)
 	run(t, stranger, lockEverything)
-	err := m.Exec(t.Context(), presentSetUp())
-	if err != nil && strings.Contains(err.Error(), fmt.Sprint("process ", stranger.PgConn().PID())) {
-		err = nil
-	}
-	knownbug.Expect(t, "U503", err)
+	expectError(t, m, presentSetUp(), fmt.Sprintf("(process %d of role ", stranger.PgConn().PID()))
 }

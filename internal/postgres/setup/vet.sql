@@ -116,6 +116,31 @@ BEGIN
       PERFORM freshet.require_present_code(cached, types);
     END IF;
     PERFORM freshet.refuse_foreign_code(cached, freshet.cache_role());
+    PERFORM freshet.refuse_foreign_code(inhrelid, freshet.cache_role()) FROM pg_inherits -- see freshet.vet_leavers
+    WHERE CASE WHEN inhdetachpending THEN inhrelid IN (SELECT freshet.tree(cached)) END;
+  END LOOP;
+END
+$$;
+
+-- PostgreSQL counts a partition that is being detached concurrently as nobody's, but a read that began earlier has yet to plan it.
+-- So this fails a command that has changed such a partition of a cached table, or a part of it.
+CREATE OR REPLACE FUNCTION freshet.vet_leavers(relations oid[]) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  cached oid[] := freshet.cached_relations();
+  top    regclass;
+  class  record;
+BEGIN
+  FOR top IN SELECT DISTINCT root FROM unnest(relations) given, pg_partition_root(given) root WHERE root::oid <> ALL (cached) LOOP
+    SELECT xmax, relispartition INTO class FROM pg_class WHERE oid = top;
+    IF freshet.keeps_snapshot() AND (NOT FOUND OR class.xmax <> '0' AND freshet.superseded(class.xmax)) THEN
+      IF EXISTS (SELECT FROM unnest(cached) c WHERE pg_partition_root(c) IS NOT NULL) THEN
+        RAISE '% has been altered since this transaction''s snapshot, so Freshet cannot check it; run the transaction again', top USING ERRCODE = 'serialization_failure';
+      END IF;
+    ELSIF class.relispartition AND top::oid IN (SELECT freshet.tree(c) FROM unnest(cached) c) THEN
+      RAISE '% is being detached from a cached table; try again when that has ended, or end it with ALTER TABLE ... DETACH PARTITION % FINALIZE', top, top
+        USING ERRCODE = 'object_not_in_prerequisite_state';
+    END IF;
   END LOOP;
 END
 $$;
@@ -207,13 +232,15 @@ BEGIN
   IF indexed = '{}' THEN
     RAISE 'constraints may not be made immediate during CREATE INDEX' USING ERRCODE = 'invalid_transaction_state';
   END IF;
-  PERFORM freshet.vet(freshet.concerned(indexed));
+  PERFORM freshet.vet_leavers(indexed), freshet.vet(freshet.concerned(indexed));
 END
 $$;
 
 -- What follows CREATE CAST, CREATE INDEX and CREATE STATISTICS.
 CREATE OR REPLACE FUNCTION freshet.vet_creation(tag text, context text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  changed oid[];
 BEGIN
   IF tag = 'CREATE CAST' THEN
     PERFORM freshet.vet_cast();
@@ -221,9 +248,10 @@ BEGIN
   ELSIF tag = 'CREATE INDEX' AND freshet.may_be_concurrent(context) THEN
     PERFORM freshet.drop_index_chore(nullif(current_setting('freshet.index_chore', true), '')::tid);
   END IF;
-  PERFORM freshet.vet(freshet.concerned(ARRAY(SELECT CASE classid
+  changed := ARRAY(SELECT CASE classid
     WHEN 'pg_class'::regclass THEN (SELECT indrelid FROM pg_index WHERE indexrelid = objid)
-    WHEN 'pg_statistic_ext'::regclass THEN (SELECT stxrelid FROM pg_statistic_ext WHERE oid = objid) END FROM pg_event_trigger_ddl_commands())));
+    WHEN 'pg_statistic_ext'::regclass THEN (SELECT stxrelid FROM pg_statistic_ext WHERE oid = objid) END FROM pg_event_trigger_ddl_commands());
+  PERFORM freshet.vet_leavers(changed), freshet.vet(freshet.concerned(changed));
 END
 $$;
 
