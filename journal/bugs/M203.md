@@ -26,13 +26,19 @@ That left a stopped server's snapshot, and a first writer on a Unix socket. Hold
 
 Writers shared one deadline for each admission, so a second restart at a new address would have failed them at once. There is now one for each run, as `TestEachRunsFirstHeldWriterWaitsForANode` requires.
 
-**Left (open):** a server whose writers come by a socket or loopback. Its restart and its snapshot's start on another host show a role without file rights the same files, settings and addresses.
-`listen_addresses` is mostly `*`, and the network card's address takes an extension. To hold both would make each restart behind a local pooler wait for a node, which was not chosen.
-`TestASnapshotTakesNoWriteByTheSocketThatItsSourcesWritersUsed` is expected to fail.
+That left a server whose writers come by a socket or loopback. Its restart and its snapshot's start on another host show a role without file rights the same files, settings and addresses.
+`listen_addresses` is mostly `*`, the network card's address takes an extension, and a short time since the stop is no proof. So both are now held, and the rule is simpler:
+
+- A run takes writes once a writer has come by a known address, or it has been admitted. The set-up's address is one like any other, and there are no weights.
+- An address that any host may have is never known: a socket, loopback, or a link-local one.
+- The run is that of the postmaster, so a backend's crash and `VACUUM FULL` hold nothing.
 
 ## Cost
 One more slot on such a server. It waits for a node after a change of its port or address, or after a crash if the slot has been dropped.
+If all its writers are local it does after each restart, and so does one that has had no write by its address yet. That takes back [W404](W404.md) for loopback addresses.
 
 ## Test
 `TestACopyOfALoneServerTakesNoWriteUnderARoleThatMayReadNoFile` and `TestASnapshotWithThePortAndTheSlotTakesNoWriteAtAnotherAddress` failed before.
-So did `TestASnapshotOfAStoppedServerTakesNoWriteAtAnotherAddress` and `TestAUnixSocketVouchesOnlyForAServerWhoseWritersCameByOne`.
+So did `TestASnapshotOfAStoppedServerTakesNoWriteAtAnotherAddress` and `TestAWriterAtAKnownAddressEndsTheWaitOfOneOnAUnixSocket`,
+and for the last step, the two `TestASnapshotTakesNoWriteBy...` tests and `TestASnapshotOfAServerWithNoKnownAddressTakesNoWrite`.
+Tests of a restart at a known address now have the server see its loopback addresses as a network card's. `TestUnderASetUpThatMayReadNoFileANodeAdmitsARestart` shows that the wait ends by itself.

@@ -13,7 +13,7 @@ As in [W403](W403.md).
 The same. Also, no address is compared after a clean stop. After a crash, a first writer that comes by an address which no writer has used still waits for a node.
 
 ## Cost
-A snapshot of a server that had stopped cleanly took writes again, so the exception for a clean stop [was taken back](M203.md).
+A snapshot of a server that had stopped cleanly took writes again, so the exception for a clean stop [was taken back](M203.md). Since then, a loopback address never ends the wait.
 
 ## Test
 `TestAServerWithTwoAddressesNeedsNoNodeAfterARestart` failed before.

@@ -72,6 +72,6 @@ Each of these failed a test on real servers first (`address_test.go`).
 | A data-only dump gave a copy the unlogged table's page | The table keeps no row. `VACUUM FULL` therefore removes the mark, which errs towards a wait. |
 
 ## The waits that stay (open)
-Under a new host name on another boot, or at a new address with no right to read files, the server has just what a snapshot of its disk has elsewhere. That now holds a lone server too.
-After a crash with no slot, it has just what a replica has that was started without `standby.signal`. The address could tell those apart, but members behind their own poolers all show the same one.
+Under a new host name on another boot, or with no right to read files at a new or [a local](M203.md) address, the server has just what a snapshot of its disk has elsewhere. That now holds a lone server too.
+After a crash with no slot, it has just what a replica has that was started without `standby.signal`. The address could tell those apart, but not where a floating address moves to that replica, or containers on several hosts have the same one.
 To let either take writes would give stale reads in the other history. `TestAPrimaryWithReplicasAndNoSlotNeedsNoNodeAfterACrash` is expected to fail.

@@ -2,7 +2,6 @@ package setup_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -15,13 +14,16 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/sandbox/proc"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/postgres/setup"
 )
+
+// onANetwork has a server see each of its loopback addresses as a network card's. It must run before the set-up.
+const onANetwork = `ALTER FUNCTION pg_catalog.inet_server_addr RENAME TO real_server_addr;
+	CREATE FUNCTION pg_catalog.inet_server_addr() RETURNS inet LANGUAGE sql STABLE RETURN real_server_addr() & '0.255.255.255' | '10.0.0.0';`
 
 // serve runs a server on a member's data directory, or on a copy of that, at another address.
 func serve(t *testing.T, m *pgshard.Member, directory, addr string) *pgx.Conn {
@@ -118,15 +120,16 @@ func TestADumpOfFreshetsRowsAdmitsNoCopy(t *testing.T) {
 func TestAnyWritersAddressIsRemembered(t *testing.T) {
 	t.Parallel()
 	a := setUpByOwner(t, 0, "REPLICATION").Primary()
-	pgtest.Exec(t, a, "SELECT setval('freshet.set_up_at', 0)") // as after a set-up by a Unix socket
+	pgtest.Exec(t, a, "SELECT setval('freshet.addresses', 0)") // as after a set-up by a Unix socket
 	pgtest.Exec(t, a, write)
 	expectState(t, serve(t, a, snapshot(t, a), samePortAs(a)), write, "25006")
+	pgtest.Exec(t, a, write)
 }
 
 func TestAServerWithTwoAddressesNeedsNoNodeAfterARestart(t *testing.T) {
 	t.Parallel()
 	m := pgtest.Start(t, pgtest.Options{Settings: map[string]string{"listen_addresses": "127.0.0.1,127.0.0.2"}}).Primary()
-	pgtest.Exec(t, m, tripsSQL+";"+withAdmin)
+	pgtest.Exec(t, m, onANetwork+tripsSQL+";"+withAdmin)
 	pgtest.Exec(t, m, "SET SESSION AUTHORIZATION admin;"+presentSetUp())
 	for _, addr := range []string{samePortAs(m), samePortAs(m), m.Addr, samePortAs(m)} {
 		run(t, pgtest.Connect(t, m.DSNAt(addr)), write)
@@ -187,14 +190,37 @@ func TestASnapshotTakesNoWriteByTheSocketThatItsSourcesWritersUsed(t *testing.T)
 	shardtest.Must(t, installation(t).Command("pg_ctl", "stop", "-D", a.DataDir).Run())
 	shardtest.Must(t, exec.CommandContext(t.Context(), "cp", "-a", a.DataDir, directory).Run())
 	serve(t, a, directory, samePortAs(a))
-	var broken error
-	if _, err := bySocket(t, a, samePortAs(a)).Exec(t.Context(), write); err == nil {
-		broken = errors.New("the snapshot took a write")
-	}
-	knownbug.Expect(t, "M203", broken)
+	expectState(t, bySocket(t, a, samePortAs(a)), write, "25006")
 }
 
-func TestAUnixSocketVouchesOnlyForAServerWhoseWritersCameByOne(t *testing.T) {
+func TestASnapshotTakesNoWriteByTheLoopbackAddressThatItsSourcesWritersUsed(t *testing.T) {
+	t.Parallel()
+	a := pgtest.Start(t, pgtest.Options{}).Primary()
+	pgtest.Exec(t, a, tripsSQL+";"+withAdmin)
+	pgtest.Exec(t, a, "SET SESSION AUTHORIZATION admin;"+presentSetUp()+write)
+	// Neither of these begins a run that could be a copy's.
+	pgtest.Exec(t, a, "VACUUM FULL")
+	pgtest.Exec(t, a, write)
+	shardtest.Must(t, syscall.Kill(int(pgtest.Connect(t, a.DSN).PgConn().PID()), syscall.SIGKILL))
+	shardtest.Await(t, "it has recovered, and takes a write", func() bool {
+		return a.Exec(t.Context(), "DO $$ BEGIN ASSERT pg_last_wal_replay_lsn() IS NOT NULL; END $$;"+write) == nil
+	})
+
+	directory := snapshot(t, a)
+	a.Kill()
+	copied := serve(t, a, directory, a.Addr)
+	expectState(t, copied, write, "25006")
+	run(t, copied, "SELECT freshet.admit();"+write)
+}
+
+func TestASnapshotOfAServerWithNoKnownAddressTakesNoWrite(t *testing.T) {
+	t.Parallel()
+	a := setUpByOwner(t, 0, "REPLICATION").Primary()
+	pgtest.Exec(t, a, "SELECT setval('freshet.addresses', 0)") // as after a set-up by a Unix socket, and no write
+	expectState(t, serve(t, a, snapshot(t, a), samePortAs(a)), write, "25006")
+}
+
+func TestAWriterAtAKnownAddressEndsTheWaitOfOneOnAUnixSocket(t *testing.T) {
 	t.Parallel()
 	a := setUpForSockets(t)
 	pgtest.Exec(t, a, write)
@@ -216,7 +242,7 @@ func TestEachRunsFirstHeldWriterWaitsForANode(t *testing.T) {
 	a := setUpByOwner(t, 0, "REPLICATION").Primary()
 	var last int64
 	for range 2 {
-		pgtest.Exec(t, a, "SELECT freshet.admit(), setval('freshet.set_up_at', 0), setval('freshet.addresses', 6)") // as if its writers came another way
+		pgtest.Exec(t, a, "SELECT freshet.admit(), setval('freshet.addresses', 6)") // as if its writers came another way
 		shardtest.Must(t, a.Stop(t.Context()))
 		shardtest.Must(t, a.Start(t.Context()))
 		expectError(t, a, write, held)

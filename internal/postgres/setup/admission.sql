@@ -139,7 +139,7 @@ BEGIN
       PERFORM pg_sleep(0.02);
     ELSE
       -- Many drivers leave the hint out.
-      RAISE 'this server was promoted, restored or moved, and no Freshet node has admitted it, so it takes no write to a cached table; '
+      RAISE 'this server was promoted or restored, or has restarted as a copy would, and no Freshet node has admitted it, so it takes no write to a cached table; '
         'see freshet status, or on a side copy run SELECT freshet.admit()'
         USING ERRCODE = 'read_only_sql_transaction',
           HINT = 'If it is the shard''s new primary, freshet status says why no node has. SELECT freshet.admit() ends this at once, but is safe only '

@@ -6,8 +6,7 @@ BEGIN
   PERFORM freshet.check_address(), freshet.list_badge(current_setting('freshet.setup')::jsonb->>'role');
   IF first OR freshet.holds_writes() AND NOT freshet.unadmitted() THEN
     PERFORM setval('freshet.guarded_from', (freshet.log_end() - '0/0')::bigint) WHERE first;
-    PERFORM freshet.note_run() WHERE NOT first; -- so that the writers' addresses are kept
-    PERFORM freshet.admit(), freshet.note_run(), setval('freshet.set_up_at', freshet.own_address());
+    PERFORM freshet.admit(), freshet.note_run();
   ELSIF NOT freshet.holds_writes() THEN
     PERFORM freshet.set_name_slot(NULL), freshet.note_run();
   END IF;
@@ -18,7 +17,8 @@ BEGIN
         ELSE 'A callback of the failover manager can stand in for the nodes.' END;
     IF freshet.disk_mark() IS NULL THEN
       RAISE WARNING 'this role cannot leave a mark on the server''s disk, so a restart that raises the timeline, as under Patroni, will also wait for a node'
-        USING HINT = 'Where that can happen, set the shard up as a superuser from the start, or use the callback.';
+        USING DETAIL = 'So will any restart, if writers come only by a Unix socket or loopback.',
+          HINT = 'Where that can happen, set the shard up as a superuser from the start, or use the callback.';
     END IF;
     IF freshet.place_id() = 0 AND freshet.replicas() > 0 AND NOT EXISTS (SELECT FROM freshet.name_slots()) THEN
       RAISE WARNING 'this role could not make the slot that tells this server from its replicas, so after a crash, writes will wait for a node'

@@ -18,7 +18,7 @@ const nameSlots = "(SELECT count(*) FROM pg_replication_slots WHERE slot_name LI
 func setUpByOwner(t *testing.T, replicas int, attribute string) *shardtest.Shard {
 	t.Helper()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: replicas, Async: true})
-	shard.Exec("DROP SCHEMA freshet CASCADE; DROP PUBLICATION freshet; CREATE ROLE owner " + attribute)
+	shard.Exec(onANetwork + "DROP SCHEMA freshet CASCADE; DROP PUBLICATION freshet; CREATE ROLE owner " + attribute)
 	shard.Exec("ALTER DATABASE postgres OWNER TO owner; ALTER TABLE trips OWNER TO owner")
 	shard.Exec("SET SESSION AUTHORIZATION owner;" + setup.SQL(shard.Spec, 0, pgshard.TierRole) + ";RESET SESSION AUTHORIZATION")
 	shard.Settle()

@@ -21,3 +21,16 @@ func TestALoneServerNeedsNoNodeOnAnotherMachine(t *testing.T) {
 	}
 	knownbug.Expect(t, "same-timeline", err)
 }
+
+func TestAServerWhoseWritersAreLocalNeedsNoNodeAfterARestart(t *testing.T) {
+	t.Parallel()
+	m := pgtest.Start(t, pgtest.Options{}).Primary()
+	pgtest.Exec(t, m, tripsSQL+";"+withAdmin)
+	pgtest.Exec(t, m, "SET SESSION AUTHORIZATION admin;"+presentSetUp()+write)
+	crashAndStart(t, m)
+	err := m.Exec(t.Context(), write)
+	if err != nil && !strings.Contains(err.Error(), held) {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "same-timeline", err)
+}
