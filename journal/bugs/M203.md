@@ -40,5 +40,5 @@ If all its writers are local it does after each restart, and so does one that ha
 ## Test
 `TestACopyOfALoneServerTakesNoWriteUnderARoleThatMayReadNoFile` and `TestASnapshotWithThePortAndTheSlotTakesNoWriteAtAnotherAddress` failed before.
 So did `TestASnapshotOfAStoppedServerTakesNoWriteAtAnotherAddress` and `TestAWriterAtAKnownAddressEndsTheWaitOfOneOnAUnixSocket`,
-and for the last step, the two `TestASnapshotTakesNoWriteBy...` tests and `TestASnapshotOfAServerWithNoKnownAddressTakesNoWrite`.
+and for the last step, the two `TestASnapshotTakesNoWriteBy...` tests.
 Tests of a restart at a known address now have the server see its loopback addresses as a network card's. `TestUnderASetUpThatMayReadNoFileANodeAdmitsARestart` shows that the wait ends by itself.
