@@ -291,12 +291,25 @@ func (w *tokenWriter) WriteHeader(status int) {
 	}
 	if redirects(status) && w.request.Header.Get(locationHeader) != "" {
 		if header := w.Header(); header.Get("Location") != "" {
-			header.Set(locationHeader, header.Get("Location"))
+			header.Set(locationHeader, relative(header.Get("Location"), w.request))
 			header.Del("Location")
 			header.Set("Cache-Control", "no-store") // other callers could not follow it
 		}
 	}
 	w.ResponseWriter.WriteHeader(w.statusFor(status))
+}
+
+// relative leaves a request's own origin out of a URL. That may be the address behind a proxy, which corrects only Location.
+func relative(location string, r *http.Request) string {
+	origin := "http://" + r.Host
+	if r.TLS != nil {
+		origin = "https://" + r.Host
+	}
+	// A browser would take what follows a second slash of either kind, or a tab, for a host.
+	if path, own := strings.CutPrefix(location, origin+"/"); own && strings.IndexAny(path, "/\\\t") != 0 {
+		return "/" + path
+	}
+	return location
 }
 
 func redirects(status int) bool {

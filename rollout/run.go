@@ -152,6 +152,10 @@ func (r run) witness() token.Part {
 	return part
 }
 
+func (r run) witnessedInEpoch(part token.Part) bool {
+	return part.Queried() && part.Shard == r.routes.shard && part.Epoch == r.epoch && !r.disowns(part)
+}
+
 // disowns reports whether a part is of another store.
 func (r run) disowns(part token.Part) bool {
 	return r.hasOtherBadge(part) && (len(r.Notes) == 0 || !slices.Contains(r.Notes[len(r.Notes)-1].Badges, part.Badge))
@@ -195,6 +199,17 @@ func (rs *runs) alternate() bool {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	return time.Since(rs.returned) < spread
+}
+
+// tookLately reports whether the shard has a bucket that it is not known to have had for as long as replicas can lag.
+func (rs *runs) tookLately() bool {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	known := origin.FirstEpoch
+	if len(rs.past) > 0 && time.Since(rs.past[0].at) > rs.lag {
+		known = max(known, rs.past[0].epoch)
+	}
+	return rs.newest.epoch > known && slices.ContainsFunc(rs.newest.routes.moves.Claims, func(c origin.Claim) bool { return c.Owned && c.Epoch > known })
 }
 
 func (rs *runs) last() run {

@@ -42,7 +42,7 @@ func (ps *primaries) standing(ctx context.Context, part token.Part, key string, 
 	case part.Shard != owner.routes.shard:
 	case owner.disowns(part):
 		return ofStranger(claim)
-	case owner.keeps(part):
+	case owner.keeps(part) && !mayHaveReturned(claim, part):
 		return vouched
 	default:
 		return doubted
@@ -57,6 +57,10 @@ func (ps *primaries) standing(ctx context.Context, part token.Part, key string, 
 	}
 	return present.handedOver(part, key, claim)
 }
+
+// mayHaveReturned reports whether a bucket may have been elsewhere since a part of its present shard, and so have been seized there.
+// One move raises the epoch twice.
+func mayHaveReturned(claim origin.Claim, part token.Part) bool { return claim.Epoch > part.Epoch+2 }
 
 // ofStranger is the standing of a part that is of another store, or of a shard that is gone.
 func ofStranger(claim origin.Claim) standing {
@@ -91,7 +95,7 @@ func (s *session) judge(ctx context.Context, key string, parts []token.Part, own
 	worst := unrelated
 	for _, part := range parts {
 		// To ask about these too would send Freshet every read, at any share.
-		if part.Queried() && part.Shard == owner.routes.shard && owner.has(part) {
+		if part.Queried() && part.Shard == owner.routes.shard && owner.has(part) && !mayHaveReturned(owner.routes.place(key).claim, part) {
 			continue
 		}
 		if standing := s.primaries.standing(ctx, part, key, owner); standing != unrelated {
@@ -137,7 +141,9 @@ func (s *session) decide(ctx context.Context, key string, parts []token.Part, wo
 	case err == nil, worst == vouched, errors.Is(err, freshet.ErrInvalid): // Nodes promise nothing of a key that they do not serve.
 		return nil
 	case s.givesUp(err, present):
-		kept = slices.DeleteFunc(slices.Clone(parts), func(part token.Part) bool { return part.Shard != present.routes.shard || !present.keeps(part) })
+		kept = slices.DeleteFunc(slices.Clone(parts), func(part token.Part) bool {
+			return part.Shard != present.routes.shard || !present.keeps(part) || mayHaveReturned(present.routes.place(key).claim, part)
+		})
 		return s.report(fmt.Errorf("rollout: %w: %w", freshet.ErrWriteLost, errDoubted), parts, kept)
 	}
 	return fmt.Errorf("rollout: %w: %w: %w", freshet.ErrRefused, errDoubted, err)

@@ -20,18 +20,20 @@ var (
 	errOtherRow = errors.New("the nodes have another answer than the query")
 )
 
-// witnessed runs a query for a session, and tells it whether the replicas may have rows that the primary has lost.
+// witnessed runs a query for a session, and tells it whether the replicas may have rows that the primary has lost, or lack some that have moved there.
 // It fails if one of some parts may be lost, or what an earlier query showed, or if nothing can say what this one showed.
 func (s *session) witnessed(ctx context.Context, key string, query func(strayReplicas bool) error) error {
 	p, cached := s.primaries.owner(ctx, key)
+	parts, _ := token.Parse(nil, []byte(s.held.Text)) // A session's own token is well formed.
 	var before run
 	if p != nil {
 		before = p.runs.last()
 	}
-	if err := query(before.mayTrailReplicas(s.share.lag)); err != nil {
+	// A session that has queried the shard since its last move was sent to the primary then.
+	lackCopy := p != nil && !slices.ContainsFunc(parts, before.witnessedInEpoch) && p.runs.tookLately()
+	if err := query(lackCopy || before.mayTrailReplicas(s.share.lag)); err != nil {
 		return err
 	}
-	parts, _ := token.Parse(nil, []byte(s.held.Text)) // A session's own token is well formed.
 	if !cached {
 		return s.judgeUnplaced(ctx, key, parts)
 	} else if p == nil {

@@ -1,0 +1,53 @@
+package e2e
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/rollout"
+)
+
+func TestAQueryOfABucketThatHasJustMovedNeedsThePrimary(t *testing.T) {
+	t.Parallel()
+	a := withNoNode(t, layout{shards: 2, settings: fourBuckets})
+	successor, former := a.shards[0], a.shards[1]
+	process := func() *rollout.Rollout {
+		primaries := []rollout.Primary{rollout.On(applicationOn(t, successor.Primary()).QueryRow), rollout.On(applicationOn(t, former.Primary()).QueryRow)}
+		reads, err := rollout.New(a.gone, rollout.Options{Primaries: primaries, MaxLag: time.Hour})
+		check(t, err)
+		return reads
+	}
+	needsPrimary := func(reads *rollout.Rollout, held string) (needed bool) {
+		eventually(t, func() error {
+			session, err := a.gone.ResumeSession(held)
+			check(t, err)
+			_, err = rollout.Get(freshet.WithSession(t.Context(), session), reads, "trips:1", func(ctx context.Context) (*busyTrip, error) {
+				needed = rollout.NeedsPrimary(ctx)
+				return new(busyTrip), nil
+			})
+			return err
+		})
+		return needed
+	}
+	running, held := process(), caughtUp(time.Hour)
+	check(t, complain(!needsPrimary(running, held), "it needed the primary before the move"))
+	successor.exec(former.release("{1}"))
+	check(t, complain(needsPrimary(running, held), "a running process leaves it to the new shard's replica"))
+	check(t, complain(needsPrimary(process(), held), "a new process leaves it to the new shard's replica"))
+}
+
+func TestWithNoNodeASeizureIsReportedAfterItsBucketHasReturned(t *testing.T) {
+	t.Parallel()
+	a := withNoNode(t, layout{shards: 2, settings: fourBuckets})
+	away, home := a.shards[0], a.shards[1]
+	sessions := a.sessions(home, 2)
+	home.release("{1}")
+	away.asMover("INSERT INTO trips VALUES (1, 1)")
+	away.exec("SELECT freshet.seize('{1}', 2)")
+	home.asMover("UPDATE trips SET rev = 1 WHERE id = 1")
+	home.exec(away.release("{1}"))
+	a.gets(home, "lost 1 1", sessions...)
+	a.gets(home, "3 3", a.sessions(home, 3)...)
+}
