@@ -35,8 +35,13 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 {{- if eq (toString .Values.config.zone) "ZONE" }}
   {{- fail "config.zone is the text ZONE; write ${ZONE} for the machine's zone" }}
 {{- end }}
-{{- /* Helm reads "!= done" as "done", and drops quotes. So a where comes as a text, which only the nodes read. */}}
 {{- $config := deepCopy .Values.config }}
+{{- /* Helm merges a given password with the default's file. */}}
+{{- $password := ($config.database | default dict).password }}
+{{- if and (kindIs "map" $password) (gt (len $password) 1) (eq (toString $password.file) "/secrets/auth/database") }}
+  {{- $_ := unset $password "file" }}
+{{- end }}
+{{- /* Helm reads "!= done" as "done", and drops quotes. So a where comes as a text, which only the nodes read. */}}
 {{- $tables := $config.tables }}
 {{- toYaml (merge $own (unset $config "tables")) }}
 tables:

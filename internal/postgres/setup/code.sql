@@ -6,6 +6,10 @@ CREATE OR REPLACE FUNCTION freshet.is_outsider(role oid, reader name) RETURNS bo
   RETURN NOT pg_has_role(role, (SELECT nspowner FROM pg_namespace WHERE nspname = 'freshet'), 'MEMBER')
     AND pg_has_role(role, to_regrole(quote_ident(reader)), 'MEMBER') IS NOT TRUE;
 
+-- The role that an owner stands for.
+CREATE OR REPLACE FUNCTION freshet.real_owner(owner oid) RETURNS oid LANGUAGE sql STABLE
+  RETURN coalesce(nullif(owner, to_regrole('pg_database_owner')::oid), (SELECT datdba FROM pg_database WHERE datname = current_database()));
+
 -- A type, and those beneath it if it is a domain.
 CREATE OR REPLACE FUNCTION freshet.base_types(type oid) RETURNS SETOF pg_type
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
@@ -102,6 +106,8 @@ DECLARE
   lacking text := CASE
     WHEN current_setting('restrict_nonsystem_relation_kind', true) IS NULL THEN 'update PostgreSQL to 16.4 or later'
     WHEN (SELECT count(*) < 2 FROM pg_event_trigger WHERE evtname IN ('freshet', 'freshet_lift') AND evtenabled = 'A') THEN 'run the set-up as a role that may create event triggers' END;
+  -- Such a reader must not be told to give its role away.
+  administers boolean := reader = current_user AND reader <> freshet.cache_role() AND has_schema_privilege('freshet', 'CREATE');
   hazard  record;
 BEGIN
   IF lacking IS NULL AND reader = freshet.cache_role() THEN
@@ -113,10 +119,11 @@ BEGIN
         UNION ALL
         SELECT n.tableoid, n.oid, nspowner FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = relation) AS object(class, id, owner)
       ORDER BY owner, class, id OFFSET 0) owned,
-    coalesce(nullif(owner, 'pg_database_owner'::regrole), (SELECT datdba FROM pg_database WHERE datname = current_database())) role
+    freshet.real_owner(owner) role
   WHERE freshet.is_outsider(role, reader) AND (lacking IS NOT NULL OR NOT freshet.is_outsider(role, freshet.cache_role()));
   IF FOUND THEN
-    RAISE '%', format('role %s owns %s, and nothing keeps it from adding code that runs as whoever reads %s; %s, or give that to role %s, or trust %1$s with GRANT %6$I TO %1$s',
+    RAISE '%', format('role %s owns %s, and nothing keeps it from adding code that runs as whoever reads %s; '
+      || CASE WHEN administers THEN 'use a transaction that may write' ELSE '%s, or give that to role %s, or trust %1$s with GRANT %6$I TO %1$s' END,
       hazard.role, hazard.object, relation, coalesce(lacking, 'use the set-up''s role in a transaction that may write'),
       (SELECT nspowner::regrole FROM pg_namespace WHERE nspname = 'freshet'), reader) USING ERRCODE = 'insufficient_privilege';
   END IF;

@@ -69,6 +69,21 @@ BEGIN
 END
 $$;
 
+-- Returns a view of a table's rows, for a caller that will undo it. Unlike the table's name, it cannot be taken by a rename of the schema.
+CREATE OR REPLACE FUNCTION freshet.view_of(relation regclass, source text) RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  name text := format('freshet.all_rows_%s', pg_current_xact_id());
+BEGIN
+  PERFORM freshet.run_quietly(format('CREATE VIEW %s AS TABLE %s', name, source));
+  IF NOT EXISTS (SELECT FROM pg_rewrite r JOIN pg_depend ON (classid, objid) = (r.tableoid, r.oid)
+      WHERE ev_class = name::regclass AND (refclassid, refobjid) = ('pg_class'::regclass, relation)) THEN
+    RAISE 'another transaction has renamed %; run this one again', source USING ERRCODE = 'serialization_failure';
+  END IF;
+  RETURN name;
+END
+$$;
+
 DROP FUNCTION IF EXISTS freshet.ask_owner(oid, text) CASCADE;
 
 -- Returns the one value of a query, which must be text. It calls the table's rows t. It may keep no lock, and changes nothing.
@@ -78,14 +93,21 @@ DECLARE
   over   CONSTANT text := 'WITH t AS (TABLE %s) %s';
   class  pg_class := (SELECT c FROM pg_class c WHERE oid = relation);
   source text     := concat(CASE class.relkind WHEN 'r' THEN 'ONLY ' END, relation);
+  -- Whether the schema's owner could gain by putting another table in this one's place.
+  exposed boolean := (SELECT freshet.is_outsider(freshet.real_owner(nspowner), current_user) FROM pg_namespace WHERE oid = class.relnamespace);
   value  text;
   closed regprocedure;
 BEGIN
-  -- A read-only transaction cannot take the owner's rights, so it reads as a node does.
-  IF NOT freshet.outranks_owner(relation) OR current_setting('transaction_read_only')::boolean THEN
+  -- A mover or a read-only transaction can neither take the owner's rights nor make a view, so it reads as a node does.
+  IF NOT has_schema_privilege('freshet', 'CREATE') OR current_setting('transaction_read_only')::boolean
+      OR NOT freshet.outranks_owner(relation) AND (class.relkind NOT IN ('r', 'p') OR NOT exposed) THEN
     PERFORM freshet.require_readable(relation);
     EXECUTE format(over, source, query) INTO value;
     RETURN value;
+  ELSIF NOT freshet.outranks_owner(relation) THEN
+    source := freshet.view_of(relation, source);
+    PERFORM freshet.refuse_foreign_code(relation, current_user);
+    EXECUTE format('SELECT freshet.answer((%s))', format(over, source, query));
   END IF;
   -- A first set-up has not yet overruled the default privileges.
   FOR closed IN SELECT oid FROM pg_proc WHERE pronamespace = 'freshet'::regnamespace AND (provolatile = 'i' OR proname IN ('acting_role', 'answer', 'run'))
@@ -94,9 +116,8 @@ BEGIN
   END LOOP;
   -- Policies go by a view's owner, and code still runs as its reader.
   IF class.relforcerowsecurity AND NOT row_security_active(relation) THEN
-    PERFORM freshet.run_quietly(format('CREATE VIEW freshet.all_rows_%s AS TABLE %s; GRANT SELECT ON freshet.all_rows_%1$s TO %3$s',
-      pg_current_xact_id(), source, class.relowner::regrole));
-    source := format('freshet.all_rows_%s', pg_current_xact_id());
+    source := freshet.view_of(relation, source);
+    PERFORM freshet.run_quietly(format('GRANT SELECT ON %s TO %s', source, class.relowner::regrole));
   END IF;
   IF pg_has_role(class.relowner, 'SET') THEN
     PERFORM freshet.evaluate_as_owner(relation, format('freshet.answer((%s))', format(over, source, query)));
