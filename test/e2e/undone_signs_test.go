@@ -77,3 +77,15 @@ func TestADumpOfAllTablesDataIsReported(t *testing.T) {
 	c.start(1)
 	c.isToldOnce(loser, "trips:1", tripRow(1, 0))
 }
+
+func TestAResetOfOneKindOfStatisticsIsNoCrash(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, solo)
+	s := c.shards[0]
+	reader := c.readersToken("trips:1", 1, 1)
+	c.killNodes()
+	s.restart(s.Primary())
+	s.exec("SELECT pg_stat_reset_shared('bgwriter')")
+	c.launch()
+	c.reads(c.resume(reader).Get, "trips:1", tripRow(1, 1))
+}

@@ -26,3 +26,10 @@ func TestAnIdleRunsReaderIsKeptOnlyWithTheLogThatItBeganWith(t *testing.T) {
 		}
 	}
 }
+
+func TestAPagesEndIsNotSparedPastWhatTheNotesShow(t *testing.T) {
+	v := viewAfter(writes(1, 100, 9000), watches, writes(3, 50000, 50100), heeds(origin.Note{Booted: 1, Began: 100}, origin.Note{Booted: 2, Began: 500}, origin.Note{Booted: 3, Began: 50000}))
+	if got, _ := v.judge(&token.Part{Incarnation: token.IncarnationOf(1), Position: wal.Position{Timeline: 1, LSN: wal.Page}}, arrival); got != lost {
+		t.Errorf("fate %d", got)
+	}
+}

@@ -187,8 +187,8 @@ func (g *Lineage) inheritedEnd(r *run) wal.LSN {
 func (r *run) seam(writer bool) wal.Seam {
 	seam := r.Wrote
 	// A run with no write before the fork has no note, and its readers saw the rows that it began with.
-	if idle := !writer && r.Watched && !r.disinherited && (!r.HasWritten() || r.Changed > r.shared); r.unnoted != 0 && !idle {
-		seam.Replayed = min(seam.Replayed, r.unnoted-1)
+	if idle := !writer && r.Watched && !r.disinherited && (!r.HasWritten() || r.Changed > r.shared); r.unnoted != 0 && r.unnoted <= seam.Replayed && !idle {
+		seam = wal.SeamAt(r.unnoted - 1) // No page's end is spared, since the record that a crash tore lies further on.
 	}
 	// A replica's bound may lie one byte into a record that never came.
 	if bound := seam.Replayed + 1; !writer && seam.Replayed != wal.Never && !r.Kept.Lacks(bound) {

@@ -50,6 +50,9 @@ type commitPolicy struct {
 	pending bool
 	// borrowed says that a connection with one of the names may not be that member's.
 	borrowed bool
+	// stalled says that no connection has acknowledged anything since the answer before, though there was log to acknowledge. The primary has held.
+	stalled bool
+	held    wal.LSN
 	// strangerConnected says that one has a name on the list that no member in service has.
 	strangerConnected bool
 	// awaited are the members that count, and needs is how many of them must hold a commit.
@@ -82,11 +85,13 @@ func (d *Durability) learnPolicy(primary int) {
 	if m.SyncRule.Needs() > d.policy.needs || slices.ContainsFunc(d.policy.awaited, dropped) {
 		d.continuity.incarnation.Unquorate = max(d.continuity.incarnation.Unquorate, d.secure, d.released)
 	}
+	stalled := m.acknowledged() <= d.acknowledged && d.acknowledged < min(d.policy.held, m.Held)
 	if !flaw.On(flaw.SyncNames) {
 		d.acknowledged = max(d.acknowledged, m.acknowledged())
 	}
 	d.policy = commitPolicy{
 		names: m.SyncStandbys, commits: m.Commits, pending: m.SyncPending || d.predatesAlone(m), borrowed: d.learnClaims(m), awaited: awaited, needs: m.SyncRule.Needs(),
+		stalled: stalled, held: m.Held,
 		strangerConnected: slices.ContainsFunc(m.Acknowledgers(), func(s origin.Standby) bool { return d.stranger(s.Name) }),
 	}
 }
@@ -173,11 +178,18 @@ func (d *Durability) Downgraded() bool { return d.shard.Acks == config.AcksQuoru
 
 // learnQuorum notes whether a quorum was in force at the primary's answer. A mark that comes after its death changes nothing.
 func (d *Durability) learnQuorum() {
-	if r := &d.continuity.incarnation; !d.Quorum() && !d.strangersAbsent() {
+	if r := &d.continuity.incarnation; !d.Quorum() && !d.strangersAbsent() && !d.borrowersIdle() {
 		r.Unquorate = wal.Never
 	} else if r.Unquorate == wal.Never {
 		r.Unquorate = r.Held
 	}
+}
+
+// borrowersIdle reports whether a quorum lacks only that names seem borrowed, by connections which acknowledge nothing and have
+// acknowledged nothing that members lack. So look the members' own, when they linger and the keeper never saw them alive.
+func (d *Durability) borrowersIdle() bool {
+	p := &d.policy
+	return d.Secures() && p.commits == origin.CommitsWait && !p.pending && !p.strangerConnected && p.stalled && d.acknowledged <= d.secure
 }
 
 // HearAlone ends the quorum, until the primary next answers, if it has been without one since it last did:

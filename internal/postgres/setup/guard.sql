@@ -12,6 +12,10 @@ CREATE OR REPLACE FUNCTION freshet.called_plainly() RETURNS boolean LANGUAGE sql
   RETURN lower(current_query() COLLATE "C") ^@ ANY ('{"select freshet.token(", "commit; select freshet.token("}')
     AND rtrim(current_query(), ';') NOT LIKE '%)_%';
 
+-- Whether the client's query ends with a COMMIT and a SELECT of the token. This call may yet be an earlier one.
+CREATE OR REPLACE FUNCTION freshet.called_last() RETURNS boolean LANGUAGE sql STABLE
+  RETURN lower(current_query() COLLATE "C") ~ $re$(?x) ;\s*commit\s*;\s*select\s+freshet\.token\s*\([^;]*\)(?:\s*(?:as\s+)?\w+)?[\s;]*$ $re$;
+
 -- Raises an error if this transaction has written, or is about to. A statement locks its tables before it runs,
 -- but gets a transaction id only with its first row, which for a data-modifying WITH may come last.
 CREATE OR REPLACE FUNCTION freshet.refuse_writer() RETURNS void
@@ -35,7 +39,8 @@ BEGIN
     IF EXISTS (SELECT FROM pg_cursors WHERE name = 'freshet_token') THEN
       EXECUTE 'CLOSE freshet_token';
     END IF;
-    EXECUTE 'DECLARE freshet_token NO SCROLL CURSOR WITH HOLD FOR SELECT freshet.refuse_writer() WHERE pg_current_xact_id_if_assigned() IS NOT NULL';
+    EXECUTE 'DECLARE freshet_token NO SCROLL CURSOR WITH HOLD FOR SELECT freshet.refuse_writer() '
+      'WHERE pg_current_xact_id_if_assigned() IS NOT NULL AND current_setting(''freshet.writes_forbidden'') <> ''checked''';
     SET LOCAL freshet.writes_forbidden = on;
   END IF;
 END

@@ -148,6 +148,11 @@ DECLARE
   reach  bigint;
   place  regclass;
 BEGIN
+  -- The cursor of freshet.forbid_writes may run after this, and would take the record for a write.
+  IF current_setting('freshet.writes_forbidden', true) = 'on' THEN
+    PERFORM freshet.refuse_writer() WHERE pg_current_xact_id_if_assigned() IS NOT NULL;
+    SET LOCAL freshet.writes_forbidden = checked;
+  END IF;
   IF (waits OR NOT quorum) AND pg_current_xact_id_if_assigned() IS NULL THEN
     PERFORM set_config('synchronous_commit', 'local', true);
   END IF;
@@ -175,6 +180,20 @@ BEGIN
     EXECUTE 'CLOSE freshet_reach';
   END IF;
   EXECUTE 'DECLARE freshet_reach NO SCROLL CURSOR WITH HOLD FOR SELECT freshet.note_reach(false) WHERE NOT current_setting(''transaction_read_only'')::boolean';
+END
+$$;
+
+-- For a token within BEGIN, which cannot count on its record. If the transaction commits, that vouches for the token even so. It waits for no replica.
+CREATE OR REPLACE FUNCTION freshet.note_reach_if_committed() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF current_setting('max_prepared_transactions') <> '0' THEN
+    RETURN; -- The cursor would fail PREPARE TRANSACTION.
+  ELSIF EXISTS (SELECT FROM pg_cursor() WHERE name = 'freshet_reach') THEN
+    EXECUTE 'CLOSE freshet_reach';
+  END IF;
+  EXECUTE $query$DECLARE freshet_reach NO SCROLL CURSOR WITH HOLD FOR SELECT freshet.note_reach(true) WHERE CASE WHEN NOT freshet.may_note_reach() THEN false
+    WHEN pg_current_xact_id_if_assigned() IS NULL THEN set_config('synchronous_commit', 'local', true) IS NOT NULL ELSE true END$query$;
 END
 $$;
 

@@ -115,8 +115,8 @@ BEGIN
       NULL; -- A driver without autocommit goes on from such a call to its next write, in the same transaction.
     ELSIF freshet.called_alone() IS NOT TRUE THEN
       PERFORM freshet.forbid_writes(), freshet.renew_plans();
+      recording := NOT unfinished AND freshet.called_last();
       unfinished := false;
-      recording := false;
     END IF;
     IF current_setting('synchronous_commit') = ANY (freshet.too_weak(freshet.compiled())) THEN
       PERFORM freshet.refuse_weak_commit();
@@ -155,6 +155,8 @@ BEGIN
     IF recorded THEN
       flushed := flushed + (flushed - '0/0')::bigint % 2 + 1;
     END IF;
+  ELSIF unfinished AND freshet.may_note_reach() THEN
+    PERFORM freshet.note_reach_if_committed();
   END IF;
 
   whole := freshet.token_head(freshet.compiled(), false)
