@@ -23,3 +23,6 @@ Readers' positions now [lie in their run's own log](D208.md), which moved all th
 | 20005581, scouts with look-ups | b4b6e22a | A reader's position is in the log of a run that no node knew. Not traced further. |
 | 20005745, 20006589, 20006910 | 93b6488b, 49fdf61d, fd26817b | The answering node had a run down as unwatched, and the judge did not. Not traced further. |
 | 20006190, random with look-ups | eceff9bf | A reader's position is in the log of the run after the one that it names. Not traced. |
+| 20009686, 20009797, 20011414 | e1e8f7cc | A reader's token lies past its run's last record, and at or before the fork. The answering node was dead, paused or cut off through the failover. By the traces, no word of a node that had watched reached it in time, which makes this [U302](U302.md). |
+| 20011124, lists | e1e8f7cc | A primary restarts, sends its replicas a record and is cut off from them, all between two probes. That is [the last pair of the judge's alarms](../lost-limits.md#the-alarms-that-the-judge-allows), though the new run lives on. |
+| 20009368, an unseen promotion | e1e8f7cc | A reader's position is in the log of a later run that no node saw. Not traced further. |
