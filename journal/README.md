@@ -57,6 +57,7 @@ The open ones are the [known issues](../docs/known-issues.md).
 | [drops](drops.md) | How do a table's entries go, on every node and for good? Why is bypass off? |
 | [columns](columns.md) | Why are all of a table's columns cached, unless some are listed? |
 | [fill-url](fill-url.md) | Should fills go through a pooler? |
+| [pooled-failover](pooled-failover.md) | Can a pooler take a commit and its token to two servers? |
 | [overload](overload.md) | What happens when there is more to do than a node can? |
 | [node-memory](node-memory.md) | How do thousands of connections share 300 MB? |
 | [keys](keys.md) | How are times, bytes and enums spelled in a key? |

@@ -68,7 +68,7 @@ We guessed that the keeper's repeated look at the parked misses took the time. W
 Half of those rows only filled the last 8 MB of log, which a scout does not sum up. Padding does that now, and all twelve pass with the same wait and the same check.
 
 ## Not traced
-`TestGoInstallFromAGitURLDoesTheMainJob` failed once with a load average of 219: its sandbox exited as it started. The log was not kept.
+`TestGoInstallFromAGitURLDoesTheMainJob` failed once with a load average of 219: its sandbox exited as it started. The log was not kept. Twelve more sandboxes, four at a time at a load average of over 100, all started.
 
 `TestTheNextProbeOfEachMemberShowsAChangeOfTriggers` once found one of its servers gone, at a load average of about 100. 27 more runs passed. A test that fails now prints the log of each server that is down.
 
