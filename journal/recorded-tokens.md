@@ -9,7 +9,7 @@ Only one run writes a note's `reach`, and it writes one log. Each value is a pos
 - If a database has a reach at or past a token, it has that record, and so all the log before it.
 - If it has the token's record, its reach is at or past the token.
 
-Neither step needs a node. So the record overrules all that nodes infer, both ways. It fails where two logs have one run's name, as after a rollback with memory.
+Neither step needs a node. So the record overrules all that nodes infer, both ways. It fails where two logs have one run's name, as after [a rollback with memory](bugs/rolled-back-token.md).
 Two callers can store their values out of order, and the later one then repairs that. A crash within those microseconds gives a needless alarm, never a silent loss.
 
 The token says that it is recorded by lying one byte past a record's end. So its format and length are unchanged, def741c's clients merge it rightly, and its nodes only ask for one record more.

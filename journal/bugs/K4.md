@@ -8,7 +8,11 @@ For tokens with no record the rule is now that a crash or a promotion may have b
 
 A node that remembers nothing now gives `LOST`, so the flaws `hearsay` and `accounts` hide no loss. Their histories now show the needless alarm.
 
-Still open: nodes run throughout, and cannot reach the copy until it has crashed. They see a primary fall silent, and return recovered with more log. So they do after every crash under load, which must give no `LOST`.
+A note also names the base backup that made its data directory. If that changes with no promotion, the run was a copy's, whoever watched.
+`TestABaseBackupThatPassesATokenOutOfReachAndCrashesIsReported` fails without that. A snapshot has no label, a promoted replica has its own, and only a superuser's set-up can read one.
+The files' times of change would show some snapshots, but `chown` sets them too, as Kubernetes may at each start.
+
+Still open for those: nodes run throughout, and cannot reach the copy until it has crashed. They see a primary fall silent, and return recovered with more log. So they do after every crash under load, which must give no `LOST`.
 `TestACopyThatPassesATokenOutOfReachAndCrashesIsReported` is expected to fail. A scout could look for the last known commit in the WAL. That was not tried.
 
 The rest of this page is from before both.

@@ -76,7 +76,7 @@ func (g *Lineage) notedEnd(i int) wal.LSN {
 	promoted, interlude := g.promoted(note, next), g.interlude(note, next)
 	// Whatever has replayed log may have been a copy from the middle of the run.
 	replayed := interlude != 0 || (promoted || next.Recovered) && note.Upgraded == next.Upgraded
-	if replayed && !g.watched(note, next) || !promoted && g.missed(interlude) {
+	if replayed && !g.watched(note, next) || !promoted && (g.missed(interlude) || replayed && next.Copies(note)) {
 		return max(note.Began, note.Reach)
 	}
 	return next.Began

@@ -26,7 +26,8 @@ type Note struct {
 	Recovered bool `codec:"ignorable"`
 	// Interlude is one that came after the note before, and before this run. It may have been of a restored copy.
 	Interlude Recovery
-	Link      Link `codec:"ignorable" json:",omitempty"`
+	Link      Link   `codec:"ignorable" json:",omitempty"`
+	Backup    Backup `codec:"ignorable" json:",omitempty"`
 	// Badges, in a list's last note, are those that the server remembers to have held the shard's place.
 	Badges []keyspace.Badge `codec:"ignorable" json:",omitempty"`
 }
@@ -45,6 +46,14 @@ const (
 // Adjoins reports whether no pg_resetwal came between the note before and this one. That always goes on to a later segment.
 func (n Note) Adjoins(earlier Note, segment wal.LSN) bool {
 	return n.Link == LinkUnbroken || !earlier.Replaced && n.Began/segment == max(earlier.Began, earlier.Reach)/segment
+}
+
+// Backup names the base backup that made a run's data directory. It is zero if none is known to have, and negative if the note is too old to say.
+type Backup int32
+
+// Copies reports whether the run's data directory was made by another base backup than an earlier run's.
+func (n Note) Copies(earlier Note) bool {
+	return n.Backup > 0 && earlier.Backup >= 0 && n.Backup != earlier.Backup
 }
 
 // FollowsReset reports whether a reset of the log came before the note.

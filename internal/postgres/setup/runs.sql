@@ -16,7 +16,7 @@ DO $$
 DECLARE
   name text;
 BEGIN
-  FOR name IN SELECT freshet.note_field(note, field) FROM generate_series(0, 15) note, unnest('{booted, began, marks, link, reach}'::text[]) field LOOP
+  FOR name IN SELECT freshet.note_field(note, field) FROM generate_series(0, 15) note, unnest('{booted, began, marks, link, label, reach}'::text[]) field LOOP
     EXECUTE format('CREATE SEQUENCE IF NOT EXISTS %s MINVALUE 0', name);
   END LOOP;
 END
@@ -122,7 +122,7 @@ BEGIN
   FOR own IN SELECT * FROM freshet.notes(made) WHERE note > made LOOP
     PERFORM setval(freshet.note_field(own.note, 'booted'), own.booted), setval(freshet.note_field(own.note, 'began'), own.began),
       setval(freshet.note_field(own.note, 'marks'), own.marks), setval(freshet.note_field(own.note, 'link'), freshet.find_link(made, own.began, own.marks)),
-      setval(freshet.note_field(own.note + 1, 'reach'), 0);
+      setval(freshet.note_field(own.note, 'label'), freshet.backup_id()), setval(freshet.note_field(own.note + 1, 'reach'), 0);
     PERFORM setval('freshet.guarded_from', own.began) WHERE pg_sequence_last_value('freshet.guarded_from') > freshet.log_end() - '0/0'; -- It came by a dump.
     PERFORM setval('freshet.notes_made', own.note);
   END LOOP;
@@ -205,6 +205,7 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     'Reach', CASE WHEN note <= made THEN pg_sequence_last_value(freshet.note_field(note, 'reach')) END,
     'GuardedFrom', CASE WHEN freshet.holds_writes() THEN pg_sequence_last_value('freshet.guarded_from') ELSE 9223372036854775807 END,
     'Link', CASE WHEN note <= made THEN pg_sequence_last_value(freshet.note_field(note, 'link')) ELSE freshet.find_link(made, began, marks) END,
+    'Backup', CASE WHEN note <= made THEN coalesce(pg_sequence_last_value(freshet.note_field(note, 'label')), -1) ELSE freshet.backup_id() END,
     'Badges', CASE WHEN last THEN freshet.listed_badges() END,
     'Contents', marks >> 41, 'Replaced', NOT freshet.same_contents(marks, own), 'Upgraded', marks >> 21 <> own >> 21,
     'Recovery', CASE WHEN booted = freshet.booted() AND own & 1 = 1 THEN own >> 1 & 0xFFFFF END, 'Recovered', marks & 1 = 1 OR marks >> 1 & 0xFFFFF = 0,
