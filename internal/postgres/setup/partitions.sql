@@ -44,31 +44,68 @@ BEGIN
 END
 $$;
 
+-- Takes the lock that a partition's listing needs. It is false if the partition has been dropped or renamed meanwhile, or is busy and this may not wait.
+CREATE OR REPLACE FUNCTION freshet.hold_partition(part oid, patient boolean) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  name text := nullif(part::regclass::text, part::text);
+BEGIN
+  IF name IS NULL THEN
+    RETURN false;
+  END IF;
+  EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE %s', name, CASE WHEN NOT patient THEN 'NOWAIT' END);
+  RETURN to_regclass(name) = part;
+EXCEPTION WHEN undefined_table OR invalid_schema_name OR lock_not_available THEN
+  IF patient AND SQLSTATE = '55P03' THEN
+    RAISE;
+  END IF;
+  RETURN false;
+END
+$$;
+
+-- Leaves a function that has the nodes serve a partition until it is listed.
+CREATE OR REPLACE FUNCTION freshet.excuse_unlisted(part oid) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF to_regproc(format('freshet.unlisted_%s', part)) IS NULL THEN
+    EXECUTE format('CREATE FUNCTION freshet.unlisted_%1$s() RETURNS boolean RETURN true; GRANT EXECUTE ON FUNCTION freshet.unlisted_%1$s TO PUBLIC', part);
+  END IF;
+END
+$$;
+
+DROP FUNCTION IF EXISTS freshet.list_partitions(oid[], boolean);
+
 -- To alter a publication locks it until the commit, which would have migrations of different tables wait for each other.
 -- So a command that is not a migration's last takes out only the partitions whose updates would otherwise fail.
-CREATE OR REPLACE FUNCTION freshet.list_partitions(among oid[], last boolean) RETURNS void
+CREATE OR REPLACE FUNCTION freshet.list_partitions(among oid[], last boolean, patient boolean DEFAULT true) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
   surplus oid[];
   missing oid[];
-  excuses text := (SELECT string_agg(format('freshet.%I', proname), ', ') FROM pg_proc WHERE last AND proname ~ '^unlisted_[0-9]+$' AND pronamespace = 'freshet'::regnamespace);
+  excused oid[] := ARRAY(SELECT substr(proname, 10)::oid FROM pg_proc WHERE last AND proname ~ '^unlisted_[0-9]+$' AND pronamespace = 'freshet'::regnamespace);
+  held    oid[];
+  passed  oid[];
 BEGIN
   -- A filtered partition is added in the second round, and the third drops any that became unfit during a wait for its lock.
   FOR round IN 1..3 LOOP
-    SELECT array_agg(DISTINCT part) FILTER (WHERE listed), array_agg(part) FILTER (WHERE NOT listed) INTO surplus, missing FROM freshet.mislisted(among);
+    passed := '{}';
+    SELECT array_agg(DISTINCT part) FILTER (WHERE listed), array_agg(part ORDER BY part) FILTER (WHERE NOT listed) INTO surplus, missing FROM freshet.mislisted(among);
     EXIT WHEN surplus IS NULL AND missing IS NULL;
     IF NOT last THEN
-      PERFORM freshet.set_listed(ARRAY(SELECT unnest(surplus) INTERSECT SELECT u.part
-        FROM (SELECT DISTINCT coalesce(pg_partition_root(s)::oid, s) FROM unnest(surplus) s) AS roots(root), freshet.unfit_parts(root) u), false);
+      PERFORM freshet.set_listed(ARRAY(SELECT part FROM (SELECT unnest(surplus) INTERSECT SELECT u.part
+        FROM (SELECT DISTINCT coalesce(pg_partition_root(s)::oid, s) FROM unnest(surplus) s) AS roots(root), freshet.unfit_parts(root) u OFFSET 0) AS unfit(part)
+        WHERE freshet.hold_partition(part, patient)), false);
       PERFORM freshet.postpone_listing();
       EXIT;
     END IF;
-    PERFORM freshet.set_listed(surplus, false), freshet.set_listed(missing, true);
-    PERFORM freshet.require_present(missing);
+    PERFORM freshet.set_listed(ARRAY(SELECT part FROM unnest(surplus) part WHERE freshet.hold_partition(part, patient)), false);
+    held := ARRAY(SELECT part FROM unnest(missing) part WHERE freshet.hold_partition(part, patient));
+    passed := ARRAY(SELECT unnest(missing) EXCEPT SELECT unnest(held));
+    PERFORM freshet.set_listed(held, true);
+    PERFORM freshet.require_present(held);
   END LOOP;
-  IF excuses IS NOT NULL THEN
-    EXECUTE 'DROP FUNCTION IF EXISTS ' || excuses;
-  END IF;
+  PERFORM freshet.excuse_unlisted(part) FROM unnest(passed) part;
+  PERFORM freshet.run(format('DROP FUNCTION IF EXISTS freshet.unlisted_%s', part)) FROM unnest(excused) part WHERE part <> ALL (passed);
 END
 $$;
 
@@ -83,38 +120,30 @@ BEGIN
 END
 $$;
 
--- Takes the locks that a listing needs, unless another transaction has one.
+-- Takes the publication's lock, unless another transaction has it.
 CREATE OR REPLACE FUNCTION freshet.try_to_lock_listing() RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' AS $$
-DECLARE
-  wrong regclass;
 BEGIN
   COMMENT ON PUBLICATION freshet_partitions IS NULL;
-  FOR wrong IN SELECT part FROM freshet.mislisted(NULL) WHERE pg_table_is_visible(part) IS NOT NULL LOOP
-    EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE NOWAIT', wrong);
-  END LOOP;
   RETURN true;
 EXCEPTION WHEN lock_not_available OR deadlock_detected OR undefined_object THEN
   RETURN false;
 END
 $$;
 
--- A commit has its tables locked, so it may not wait for a long migration that has such a lock. It leaves its partitions
--- to that one's commit, and a function for each, which has the nodes serve it meanwhile.
+-- A commit has its tables locked, so it may not wait for a long migration that has the publication's lock, or a partition's.
+-- It leaves such partitions to that one's commit.
 CREATE OR REPLACE FUNCTION freshet.finish_listing(chore tid) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  begun   tid := freshet.begin_mending();
-  missing oid;
+  begun tid := freshet.begin_mending();
 BEGIN
   SET LOCAL freshet.listing_due = off;
   PERFORM freshet.drop_chore(chore);
   IF freshet.try_to_lock_listing() THEN
-    PERFORM freshet.list_partitions(NULL, true);
+    PERFORM freshet.list_partitions(NULL, true, false);
   ELSE
-    FOR missing IN SELECT part FROM freshet.mislisted(NULL) WHERE NOT listed AND to_regproc(format('freshet.unlisted_%s', part)) IS NULL LOOP
-      EXECUTE format('CREATE FUNCTION freshet.unlisted_%1$s() RETURNS boolean RETURN true; GRANT EXECUTE ON FUNCTION freshet.unlisted_%1$s TO PUBLIC', missing);
-    END LOOP;
+    PERFORM freshet.excuse_unlisted(part) FROM freshet.mislisted(NULL) WHERE NOT listed;
   END IF;
   PERFORM freshet.end_mending(begun);
 END

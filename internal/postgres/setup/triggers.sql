@@ -350,7 +350,7 @@ BEGIN
     RETURN parts;
   END IF;
   anew := present <> ARRAY[conditions, conditions, conditions] OR buckets AND (NOT freshet.calls_test(k) OR freshet.regenerated(k.relation));
-  unstamped := ARRAY(SELECT part FROM unnest(parts) part WHERE conditions LIKE '%bucket%' AND NOT (at_once OR anew) AND NOT freshet.is_stamped(part));
+  unstamped := ARRAY(SELECT part FROM freshet.tree(k.relation) part WHERE conditions LIKE '%bucket%' AND NOT (at_once OR anew) AND NOT freshet.is_stamped(part));
   IF briefly AND (anew OR unstamped <> '{}' OR EXISTS (SELECT FROM unnest(parts) part WHERE NOT freshet.has_triggers(part, conditions))
       OR buckets AND EXISTS (SELECT FROM freshet.unlatched(k.prefix, parts))) THEN
     PERFORM freshet.lock_briefly(parts, 'SHARE ROW EXCLUSIVE');
@@ -364,7 +364,8 @@ BEGIN
     RAISE '% has a partition key with an expression, so it can have no primary key; partition it by columns, or stop caching it first', k.relation::regclass
       USING ERRCODE = 'invalid_table_definition';
   END IF;
-  lacking := ARRAY(SELECT part FROM unnest(parts) part WHERE anew OR NOT freshet.has_triggers(part, conditions));
+  -- Under one snapshot, since a partition that has just left lacks them too.
+  lacking := ARRAY(SELECT part FROM freshet.tree(k.relation) part WHERE anew OR NOT freshet.has_triggers(part, conditions));
   untested := ARRAY(SELECT part FROM unnest(lacking) part WHERE anew OR 4 > (SELECT count(*) FROM pg_trigger
     WHERE tgrelid = part AND tgname = ANY (freshet.trigger_names()) AND (tgenabled = 'A' OR at_once AND age(xmin) <= 0)));
   IF at_once AND conditions LIKE '%bucket%' THEN
