@@ -61,7 +61,12 @@ WITH RECURSIVE
     LEFT JOIN LATERAL ( -- See freshet.birthmark_start.
       SELECT CASE WHEN split_part(description, ' ', -1) <> r.oid::text THEN description ^@ format('Freshet %s knows %s.%s as %s ',
         (SELECT oid FROM pg_class WHERE relname = 'shard' AND relnamespace = to_regnamespace('freshet')), (SELECT nspname FROM pg_namespace WHERE oid = r.schema), r.name, to_hex(hashname(r.name))) END AS restored
-      FROM pg_description WHERE objoid = r.key_oid AND classoid = 'pg_constraint'::regclass AND {{listing}} OFFSET 0) b ON true,
+      FROM pg_description WHERE objoid = r.key_oid AND classoid = 'pg_constraint'::regclass AND {{listing}} OFFSET 0) born ON true,
+    LATERAL (SELECT born.restored OR r.link IS NULL AND r.oid::text <> ALL (( -- See freshet.check_roll.
+      SELECT words[4:] FROM pg_description, string_to_array(description, ' ') words
+      WHERE objoid = (SELECT oid FROM pg_class WHERE relname = 'commands' AND relnamespace = to_regnamespace('freshet')) AND classoid = 'pg_class'::regclass
+        AND words[1] = pg_description.xmin::text AND {{listing}} AND (words[2] <> (SELECT oid::text FROM pg_publication WHERE pubname = 'freshet')
+          OR nullif(words[3], '0') <> (SELECT oid::text FROM pg_event_trigger WHERE evtname = 'freshet')))::text[]) AS restored) b,
     LATERAL (SELECT r.*, l.*, b.*) f
     UNION ALL
     SELECT 'columns', hash_record_extended(f, 0), to_json(f), NULL FROM columns f

@@ -60,6 +60,7 @@ DECLARE
   begun tid := freshet.begin_mending();
 BEGIN
   PERFORM freshet.put_birthmarks(cached, true) FROM unnest(freshet.cached_relations()) cached WHERE (among IS NULL OR cached = ANY (among)) AND EXISTS (SELECT FROM freshet.shard);
+  PERFORM freshet.check_roll() FROM freshet.shard;
   PERFORM freshet.end_mending(begun);
 END
 $$;
@@ -111,6 +112,7 @@ BEGIN
     RAISE 'publication % covers whole schemas; run DROP PUBLICATION %, then this script again', pub.pubname, pub.pubname;
   END IF;
   PERFORM freshet.publish();
+  PERFORM freshet.call_roll();
   PERFORM freshet.grant_reads(k) FROM freshet.keys k;
   FOR pub IN SELECT * FROM pg_publication WHERE pubname IN ('freshet', 'freshet_partitions') AND pg_has_role(pubowner, 'USAGE') LOOP
     IF via_root AND pub.pubname <> 'freshet' THEN

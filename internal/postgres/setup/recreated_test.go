@@ -8,6 +8,8 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/postgres/catalog"
+	"github.com/freshet/freshet/internal/postgres/setup"
 )
 
 const (
@@ -87,5 +89,47 @@ func TestAStrangersTriggerIsNoRestore(t *testing.T) {
 	const trigger = " BEFORE UPDATE ON early FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();"
 	pgtest.Exec(t, m, "SET SESSION AUTHORIZATION stranger;"+dumpsSettings+"CREATE TABLE early (id int); CREATE TRIGGER freshet_truncate"+trigger+
 		"SELECT set_config('freshet.made_way_0', ARRAY['early'::regclass::oid]::text, true); CREATE TRIGGER other"+trigger)
+	expect(t, m, isRestored, "false")
+}
+
+func TestARestoreThatMakesTheEventTriggersAnewIsFoundWithNoComments(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ option, remedy string }{
+		"by a call":                {"--no-security-labels", "SELECT freshet.publish()"},
+		"by a set-up":              {"--no-security-labels", setup.SQL(specOf(1), 0, pgshard.TierRole)},
+		"without its publications": {"--no-publications", "ALTER TABLE trips ADD note text"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := start(t, specOf(1), 0)
+			problem := func() string {
+				described, err := catalog.Load(t.Context(), pgtest.Connect(t, m.TierURL).PgConn(), specOf(1))
+				shardtest.Must(t, err)
+				return described.Tables[0].Problem
+			}
+			restore(t, m, dump(t, m, "--exclude-schema=freshet", "--no-comments", "--clean", c.option))
+			if got := problem(); !strings.Contains(got, "was restored from a dump") {
+				t.Errorf("the problem is %q", got)
+			}
+			pgtest.Exec(t, m, c.remedy)
+			expect(t, m, isRestored, "true")
+			pgtest.Exec(t, m, "COMMENT ON SEQUENCE freshet.noted IS NULL; SELECT freshet.publish()")
+			if expect(t, m, isRestored, "false"); problem() != "" {
+				t.Error(problem())
+			}
+		})
+	}
+}
+
+func TestANewPublicationOrEventTriggerAloneIsNoRestore(t *testing.T) {
+	t.Parallel()
+	m, script := start(t, specOf(1), 0), setup.SQL(specOf(1), 0, pgshard.TierRole)
+	const swap = "CREATE TABLE next (LIKE trips INCLUDING ALL); DROP TABLE trips; ALTER TABLE next RENAME TO trips;"
+	for _, step := range []string{"DROP PUBLICATION freshet; CREATE PUBLICATION freshet", script, swap + "DROP PUBLICATION freshet;" + dropEventTriggers, script, swap} {
+		pgtest.Exec(t, m, step)
+		pgtest.Exec(t, m, "SELECT freshet.publish()")
+	}
+	shardtest.Must(t, m.Upgrade(t.Context()))
+	pgtest.Exec(t, m, swap+"SELECT freshet.publish()")
 	expect(t, m, isRestored, "false")
 }

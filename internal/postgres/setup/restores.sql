@@ -121,23 +121,76 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.birthmark_start(schema oid, part name) RETURNS text LANGUAGE sql STABLE
   RETURN format('Freshet %s knows %s.%s as %s ', to_regclass('freshet.shard')::oid, (SELECT nspname FROM pg_namespace WHERE oid = schema), part, to_hex(hashname(part)));
 
+-- Has the nodes look at a table again at once. It takes no lock.
+CREATE OR REPLACE FUNCTION freshet.show_change(part regclass) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  EXECUTE format('GRANT SELECT ON %s TO %s', part, (SELECT relowner::regrole FROM pg_class WHERE oid = part));
+END
+$$;
+
 -- Notes a restore that the birthmarks of a table or its partitions show, and renews or removes them. It leaves a user's comment alone.
 CREATE OR REPLACE FUNCTION freshet.put_birthmarks(relation oid, wanted boolean) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
   t record;
 BEGIN
-  FOR t IN SELECT part::regclass, owner, conname, own, mark ^@ start AND mark <> own AS restored FROM freshet.tree(relation) part,
+  FOR t IN SELECT part::regclass, conname, own, mark ^@ start AND mark <> own AS restored FROM freshet.tree(relation) part,
       LATERAL (SELECT relowner::regrole, relnamespace, freshet.birthmark_start(relnamespace, relname) FROM pg_class WHERE oid = part OFFSET 0) AS class(owner, schema, start),
       LATERAL (SELECT conname, CASE WHEN wanted THEN concat(start, part) END, (SELECT description FROM pg_description WHERE (objoid, classoid) = (c.oid, c.tableoid))
         FROM pg_constraint c WHERE conrelid = part AND contype = 'p' OFFSET 0) AS key(conname, own, mark)
     WHERE CASE WHEN mark IS DISTINCT FROM own THEN (mark LIKE 'Freshet % knows % as %') IS NOT FALSE AND pg_has_role(owner, 'USAGE') AND has_schema_privilege(schema, 'USAGE') END
   LOOP
     IF t.restored THEN
-      PERFORM freshet.note_restore();
-      EXECUTE format('GRANT SELECT ON %s TO %s', t.part, t.owner); -- Nodes notice that at once, and it takes no lock.
+      PERFORM freshet.note_restore(), freshet.show_change(t.part);
     END IF;
     EXECUTE format('COMMENT ON CONSTRAINT %I ON %s IS %L', t.conname, t.part, t.own);
   END LOOP;
+END
+$$;
+
+-- A dump of everything but this schema drops the event triggers first, makes them last, and publishes its tables itself. It may have no comments.
+-- So a comment in this schema, the roll, has the oids of the publication, the event trigger and the cached tables. It begins with its own xmin,
+-- and so is void once it has itself come by a dump or pg_upgrade.
+CREATE OR REPLACE FUNCTION freshet.roll(OUT writer text, OUT words text[])
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT xmin::text, string_to_array(description, ' ') FROM pg_description WHERE (objoid, classoid) = (to_regclass('freshet.commands'), 'pg_class'::regclass)
+$$;
+
+CREATE OR REPLACE FUNCTION freshet.call_roll() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  FOR pass IN 1..2 LOOP -- Under a savepoint, only the first shows the id.
+    EXECUTE format('COMMENT ON SEQUENCE freshet.commands IS %L', concat_ws(' ', coalesce((freshet.roll()).writer, '0'),
+      coalesce((SELECT oid FROM pg_publication WHERE pubname = 'freshet'), 0), coalesce((SELECT oid FROM pg_event_trigger WHERE evtname = 'freshet'), 0),
+      array_to_string(freshet.cached_relations(), ' ')));
+  END LOOP;
+END
+$$;
+
+-- Notes a restore if a cached table is new since the roll, and so is the publication or the event trigger. Nodes refuse such a table.
+CREATE OR REPLACE FUNCTION freshet.check_roll() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  roll     record;
+  restored regclass[];
+BEGIN
+  SELECT * INTO roll FROM freshet.roll();
+  IF (roll.words[1] = roll.writer AND (roll.words[2] <> (SELECT oid::text FROM pg_publication WHERE pubname = 'freshet')
+      OR nullif(roll.words[3], '0') <> (SELECT oid::text FROM pg_event_trigger WHERE evtname = 'freshet'))) IS NOT TRUE THEN
+    RETURN;
+  END IF;
+  restored := ARRAY(SELECT cached FROM unnest(freshet.cached_relations()) cached WHERE cached::text <> ALL (roll.words[4:]));
+  PERFORM freshet.note_restore() WHERE restored <> '{}';
+  PERFORM freshet.show_change(oid) FROM pg_class WHERE oid = ANY (restored) AND pg_has_role(relowner, 'USAGE');
+  PERFORM freshet.call_roll();
+END
+$$;
+
+-- The set-up may go on to make either anew, and calls the roll afterwards.
+DO $$
+BEGIN
+  PERFORM freshet.check_roll() FROM freshet.shard WHERE format >= 5;
+  COMMENT ON SEQUENCE freshet.commands IS NULL;
 END
 $$;
