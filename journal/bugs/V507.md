@@ -14,6 +14,8 @@ The table's own key, or any command that reaches down, had the table and waited 
 A command on a part of an unpublished table takes the table's lock before it runs. A comment takes none, since only the birthmark needs a look.
 Where Freshet needs a whole tree, for a new key or to drop a trigger, it takes all the locks or none.
 
+The comment's lock-free `GRANT` then met another job's under load, which failed with "tuple concurrently updated". It now locks the one table that it grants.
+
 To lock the table before every command on a partition was rejected: a long one would hold up a new partition, and with it all of the table's readers.
 
 ## Cost
@@ -21,5 +23,5 @@ The keys of one table's partitions are restored one at a time. Their rows and ot
 While a table is unpublished, `VALIDATE CONSTRAINT` on a partition can still deadlock with DDL on the table, as can a command that makes a partition unfit. One of the two then fails whole.
 
 ## Test
-`TestCommandsOnAnUnpublishedTableAndItsPartitionDoNotDeadlock` and `TestAPartitionIsLoadedWhileItsTableGetsItsKeyAndTriggers` stage each cycle, and fail without the fix. So did `TestAPartitionedTableIsRestoredInParallel`.
+`TestCommandsOnAnUnpublishedTableAndItsPartitionDoNotDeadlock` and `TestAPartitionIsLoadedWhileItsTableGetsItsKeyAndTriggers` stage each cycle, and fail without the fix. So does `TestATableIsPublishedWhileItsBirthmarkIsRestored`, and so did `TestAPartitionedTableIsRestoredInParallel`.
 Forty restores of three tables with sub-partitions, foreign keys and triggers, by 3 to 9 jobs on PostgreSQL 16 and 18, had no error.

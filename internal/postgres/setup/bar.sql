@@ -149,7 +149,7 @@ CREATE OR REPLACE FUNCTION freshet.is_latch(t pg_trigger) RETURNS boolean LANGUA
 CREATE OR REPLACE FUNCTION freshet.unlatched(prefix text, parts oid[]) RETURNS TABLE (part regclass, latch name)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
-  RETURN QUERY SELECT given::regclass, coalesce(tgname, 'freshet_latch_' || given) FROM unnest(parts) given
+  RETURN QUERY SELECT given::regclass, coalesce(tgname, concat('freshet_latch_', given)) FROM unnest(parts) given
     LEFT JOIN LATERAL (SELECT tgname, tgenabled = 'A' AND tgargs = convert_to(prefix, getdatabaseencoding()) || decode('00', 'hex') AS sound
       FROM pg_trigger t WHERE tgrelid = given AND freshet.is_latch(t) ORDER BY 2 DESC LIMIT 1) own ON true
   WHERE NOT freshet.follows_ddl() AND sound IS NOT TRUE AND (SELECT relispartition AND relkind <> 'f' FROM pg_class WHERE oid = given);

@@ -136,13 +136,15 @@ CREATE OR REPLACE FUNCTION freshet.is_followed() RETURNS boolean LANGUAGE sql
 CREATE OR REPLACE FUNCTION freshet.follows_ddl() RETURNS boolean LANGUAGE sql STABLE
   RETURN EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet' AND evtenabled = 'A');
 
--- Locks a table and its partitions against everyone. It never waits for long while it holds one, since whoever writes
--- straight to a partition locks that first, and its table second.
+-- Locks a table and its partitions against everyone. Whoever writes straight to a partition locks that first, and its table second,
+-- so this waits for a partition only while it holds nothing. If short transactions keep getting in between, it waits for a moment.
 CREATE OR REPLACE FUNCTION freshet.lock_all_or_none(relation regclass) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   patience text := current_setting('lock_timeout');
   part     regclass;
+  misses   integer := 0;
+  since    timestamptz;
 BEGIN
   LOOP
     part := NULL;
@@ -151,7 +153,7 @@ BEGIN
       SET LOCAL lock_timeout = '20ms';
       FOR part IN SELECT oid FROM freshet.tree(relation) below JOIN pg_class ON oid = below
           WHERE oid <> relation AND relkind <> 'f' AND pg_has_role(relowner, 'USAGE') AND has_schema_privilege(relnamespace, 'USAGE') LOOP
-        EXECUTE format('LOCK ONLY %s', part);
+        EXECUTE format('LOCK ONLY %s %s', part, CASE WHEN misses < 5 THEN 'NOWAIT' END);
       END LOOP;
       PERFORM set_config('lock_timeout', patience, true);
       RETURN;
@@ -160,11 +162,12 @@ BEGIN
         RAISE;
       END IF;
     END;
+    since := clock_timestamp();
     BEGIN
       EXECUTE format('LOCK ONLY %s', part);
       RAISE SQLSTATE 'FR000'; -- which lets go of it
     EXCEPTION WHEN SQLSTATE 'FR000' OR undefined_table THEN
-      NULL;
+      misses := CASE WHEN clock_timestamp() - since < interval '20 ms' THEN misses + 1 ELSE 0 END;
     END;
   END LOOP;
 END

@@ -70,3 +70,15 @@ func TestAPartitionedTableIsRestoredInParallel(t *testing.T) {
 	}
 	expect(t, m, "freshet.listing('trips'::regclass, 'freshet') IS NOT NULL AND freshet.seal() <> 0 AND freshet.table_restored() IS NOT NULL", "true")
 }
+
+func TestATableIsPublishedWhileItsBirthmarkIsRestored(t *testing.T) {
+	t.Parallel()
+	m := halfRestored(t)
+	pgtest.Exec(t, m, keyTable)
+	marker := pgtest.Connect(t, m.DSN)
+	run(t, marker, `BEGIN; DO $$ BEGIN
+		EXECUTE format('COMMENT ON CONSTRAINT trips_pkey ON trips IS %L', freshet.birthmark_start('public'::regnamespace, 'trips') || '1'); END $$`)
+	keyed := queue(t, m, 1, keyPartition)
+	run(t, marker, "COMMIT")
+	shardtest.Must(t, <-keyed)
+}

@@ -133,3 +133,18 @@ func TestANewPublicationOrEventTriggerAloneIsNoRestore(t *testing.T) {
 	pgtest.Exec(t, m, swap+"SELECT freshet.publish()")
 	expect(t, m, isRestored, "false")
 }
+
+// The steps are the manual's.
+func TestAPartitionIsRestoredFromBeforeAMove(t *testing.T) {
+	t.Parallel()
+	eitherWay(t, partitioned+"; INSERT INTO trips VALUES (0), (2)", func(t *testing.T, m *pgshard.Member, end string) {
+		archive := dump(t, m, "--format=custom")
+		release(t, m, "{0}")
+		pgtest.Exec(t, m, "SELECT freshet.note_restore()")
+		command := installation(t).Command("pg_restore", "--clean", "--table=early", "--dbname", m.DSN)
+		command.Stdin = bytes.NewReader(archive)
+		shardtest.Must(t, command.Run())
+		pgtest.Exec(t, m, "DELETE FROM early WHERE NOT freshet.owns_row('trips', id); ALTER TABLE trips ATTACH PARTITION early FOR VALUES FROM (MINVALUE) TO (100)"+end)
+		expect(t, m, isConfined+", (SELECT array_agg(id) FROM trips)", "(t,{2})")
+	})
+}

@@ -121,10 +121,11 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.birthmark_start(schema oid, part name) RETURNS text LANGUAGE sql STABLE
   RETURN format('Freshet %s knows %s.%s as %s ', to_regclass('freshet.shard')::oid, (SELECT nspname FROM pg_namespace WHERE oid = schema), part, to_hex(hashname(part)));
 
--- Has the nodes look at a table again at once. It takes no lock.
+-- Has the nodes look at a table again at once. GRANT takes no lock, and would fail beside another change of that row. This one blocks no writer.
 CREATE OR REPLACE FUNCTION freshet.show_change(part regclass) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+  EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', part);
   EXECUTE format('GRANT SELECT ON %s TO %s', part, (SELECT relowner::regrole FROM pg_class WHERE oid = part));
 END
 $$;
@@ -142,7 +143,7 @@ BEGIN
     WHERE CASE WHEN mark IS DISTINCT FROM own THEN (mark LIKE 'Freshet % knows % as %') IS NOT FALSE AND pg_has_role(owner, 'USAGE') AND has_schema_privilege(schema, 'USAGE') END
   LOOP
     IF t.restored THEN
-      PERFORM freshet.note_restore(), freshet.show_change(t.part);
+      PERFORM freshet.show_change(t.part), freshet.note_restore();
     END IF;
     EXECUTE format('COMMENT ON CONSTRAINT %I ON %s IS %L', t.conname, t.part, t.own);
   END LOOP;
@@ -181,8 +182,8 @@ BEGIN
     RETURN;
   END IF;
   restored := ARRAY(SELECT cached FROM unnest(freshet.cached_relations()) cached WHERE cached::text <> ALL (roll.words[4:]));
+  PERFORM freshet.show_change(oid) FROM pg_class WHERE oid = ANY (restored) AND relkind IN ('r', 'p') AND pg_has_role(relowner, 'USAGE');
   PERFORM freshet.note_restore() WHERE restored <> '{}';
-  PERFORM freshet.show_change(oid) FROM pg_class WHERE oid = ANY (restored) AND pg_has_role(relowner, 'USAGE');
   PERFORM freshet.call_roll();
 END
 $$;
