@@ -91,7 +91,7 @@ groups:
           summary: "The writes of shard {{ $labels.shard }} are held or depend on a node, or its reads depend on every member"
           description: >-
             Run freshet status. If a promoted member is not admitted, see docs/operations.md#fail-over. If it has had no write
-            yet, write to a cached table, which stores the admission. If the shard is unsealed, run the set-up.
+            yet, write to a cached table, which stores the admission. If the shard is unsealed, run the set-up. If buckets are closed, finish the move.
 
       - alert: FreshetRecordInDoubt
         expr: max by (job, shard) (freshet_shard_record_doubted + freshet_shard_rivals) > 0

@@ -18,3 +18,8 @@ A refused login before each connection, from the change until the old password i
 
 ## Test
 `TestNoStrictReadIsRefusedWhenALoneServersPasswordChanges`. With only the old password listed, its second read is refused.
+
+## A change between two tries
+`freshet doctor` once failed during a change. On real processes that repeated in 1 of 30 changes with the new password listed first, and in none of 30 with the old one first.
+The new one was refused, the change committed, and the old one was refused. Now all logins but the last get a second try, so a node with only wrong ones is refused nearly twice as often.
+`TestALoginSucceedsThoughThePasswordChangesBetweenItsTries` failed before. Whether the first failure had this cause is not known.

@@ -141,12 +141,18 @@ func (pr *Prober) AdmissionProblem(now clock.Instant) string {
 		case i != pr.ledger.Leadership.NamedPrimary() || pr.config.Record.Doubted:
 			return fmt.Sprintf("member %s has been promoted and is not admitted, so it takes no writes; "+
 				"if it is the shard's one right primary, run: freshet promoted %d %[1]s", member.Name, pr.config.Shard)
+		case m.Interlock.Lapsed:
+			return fmt.Sprintf("member %s has had no write since its restart, and the first may need a running node", member.Name)
 		default:
 			return fmt.Sprintf("member %s has had no write since its promotion, and the first needs a running node", member.Name)
 		}
 	}
 	if problem := pr.ledger.Leadership.UnseenPrimaryProblem(); problem != "" && pr.ledger.Continuity.ForkProblem() == "" {
 		return problem
+	}
+	if i := pr.ledger.Leadership.NamedPrimary(); i >= 0 && pr.Answering(now, i) && pr.ledger.Member(i).Interlock.ClosedBuckets > 0 {
+		return fmt.Sprintf("a move has closed %d of its buckets to writes; finish the move, or to abandon it, run the freshet.reopen that freshet doctor names",
+			pr.ledger.Member(i).Interlock.ClosedBuckets)
 	}
 	if !pr.config.Spec.Interlock.On() || pr.ledger.Leadership.NamedPrimary() < 0 && !pr.PrimaryAnswers(now) {
 		return ""

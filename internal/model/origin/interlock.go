@@ -47,6 +47,8 @@ type Interlock struct {
 	// Leaky says that a copy of this primary could acknowledge a write after a promotion without being
 	// admitted, for example by committing a prepared transaction.
 	Leaky bool
+	// ClosedBuckets counts those that a primary owns, and a move has closed to writes. It can be a few seconds old.
+	ClosedBuckets int
 	// Admitting says that the probe's session holds the admission lock.
 	Admitting bool
 	// Company is looked for only while the keeper's record is not believed, and when the session first relies on it.

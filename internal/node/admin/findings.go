@@ -203,7 +203,7 @@ func (s ShardStatus) Findings() (findings []Finding) {
 			f.Remedy = "Repair it. Reads need no answer from it while the named primary and etcd answer."
 		case s.Admission.Sealed && s.Admission.Named == m.Name:
 			f.Problem = "no proof of freshness without " + f.Problem
-			f.Remedy = "Repair it, or promote another member."
+			f.Remedy = "Repair it, as freshet doctor says, or promote a replica."
 		default:
 			f.Problem = "no proof of freshness without " + f.Problem
 			f.Remedy = "Repair it; freshet doctor says how."

@@ -11,7 +11,8 @@ import (
 const (
 	sealSQL = "SELECT freshet.seals();"
 	gateSQL = `SELECT freshet.unadmitted(), freshet.leaky(), current_setting('max_prepared_transactions') <> '0',
-  coalesce(freshet.timeline_of(pg_sequence_last_value('freshet.admitted')), 0);`
+  coalesce(freshet.timeline_of(pg_sequence_last_value('freshet.admitted')), 0),
+  greatest(bit_count(freshet.owned_buckets()) - bit_count(freshet.open_buckets()), 0);`
 )
 
 // interlock reads origin.Interlock, and spares most probes all of it. The seal is taken with the fingerprint,
@@ -60,9 +61,10 @@ func (i *interlock) take(s *connection, r *reply, primary bool) {
 		i.Seal = i.seals.Whole()
 	}
 	if i.asksGate(s) {
-		row := r.row(4)
+		row := r.row(5)
 		i.Closed, i.Leaky = row[0] == "t", row[1] == "t"
 		i.Lapsed = i.Closed && wal.Timeline(r.number(row[3])) == s.history.Timeline
+		i.ClosedBuckets = int(r.number(row[4]))
 		i.settled = primary && !i.Closed && !i.Leaky && row[2] == "f"
 	}
 	if i.asksRole(s) {
