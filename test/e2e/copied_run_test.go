@@ -30,3 +30,16 @@ func TestABaseBackupThatPassesATokenOutOfReachAndCrashesIsReported(t *testing.T)
 	c.awaitNewerProof()
 	c.reads(c.resume(reader).Get, "trips:1", tripRow(1, 2))
 }
+
+func TestARestoreAndAnUpgradeAreReportedByANewNode(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, solo)
+	s := c.shards[0]
+	copied := s.copyRunning(s.Primary())
+	reader := c.readersToken("trips:1", 1, 1)
+	c.killNodes()
+	s.restoreFrom(copied, s.Primary())
+	check(t, s.Primary().Upgrade(t.Context()))
+	c.launch()
+	c.isToldOnce(reader, "trips:1", tripRow(1, 0))
+}

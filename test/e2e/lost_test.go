@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
@@ -87,13 +89,21 @@ func TestACleanUpgradeLosesNoWrite(t *testing.T) {
 
 	check(t, s.Primary().Upgrade(t.Context()))
 	s.setRev(9, 1)
-	for _, restart := range []func(){func() {}, c.replaceNodes} {
-		restart()
+	allKept := func(tokens []string) {
 		c.follows("trips:9", tripRow(9, 1))
 		for id, token := range tokens {
 			c.reads(c.resume(token).Get, tripKey(id), tripRow(id, 1))
 		}
 	}
+	allKept(tokens)
+	c.replaceNodes()
+	allKept(tokens[:2])
+	// To a node that remembers nothing, the read may be from past a copy that was restored and upgraded.
+	row, err := c.answer(c.resume(tokens[2]).Get, "trips:2")
+	if !errors.Is(err, freshet.ErrWriteLost) {
+		check(t, cmp.Or(err, complain(string(row) == tripRow(2, 1), "got %s", row)))
+	}
+	knownbug.Expect(t, "U302", knownbug.ByChance(err))
 }
 
 // A session of another cluster has an epoch that makes every read wait, for a shard that it may never read.

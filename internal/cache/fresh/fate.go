@@ -150,6 +150,8 @@ func (v *View) judgeStranger(part *token.Part, arrived clock.Instant) (fate, wal
 		}
 		return lostIf(v.confirmed(arrived)), fork
 	case n < 0, at.LSN < g.notedFloor(part.Incarnation):
+	case g.notes[n].Upgraded && !g.notes[min(n+1, len(g.notes)-1)].Upgraded && at.LSN > g.notes[n].Reach:
+		// An upgrade leaves no sign of a restore just before it.
 	case g.notes[n].Upgraded && at.LSN <= g.notedEnd(n) && v.mayPrecedeUpgrade(part):
 		return foreign, fork
 	case part.Exact && part.Incarnation != g.Current && min(at.LSN, fork) > g.Resumed():

@@ -1,8 +1,10 @@
 package fresh
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -32,4 +34,13 @@ func TestAPagesEndIsNotSparedPastWhatTheNotesShow(t *testing.T) {
 	if got, _ := v.judge(&token.Part{Incarnation: token.IncarnationOf(1), Position: wal.Position{Timeline: 1, LSN: wal.Page}}, arrival); got != lost {
 		t.Errorf("fate %d", got)
 	}
+}
+
+func TestATokenThatIsOlderThanTheNotesOutlastsRestarts(t *testing.T) {
+	v := viewAfter(writes(20, 9000, 9100), heeds(origin.Note{Booted: 5, Began: 2000}, origin.Note{Booted: 20, Began: 9000}), advances(Progress{Held: 9100, Seen: arrival}))
+	var broken error
+	if v.reportsWrite(1, 401) == nil {
+		broken = errors.New("a recorded write is lost")
+	}
+	knownbug.Expect(t, "old-token", broken)
 }

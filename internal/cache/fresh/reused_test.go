@@ -25,7 +25,7 @@ func TestANewNodeFindsAWriteOnAReusedTimelineLost(t *testing.T) {
 		return nil
 	}
 	report(t, judge(500, 0), judge(64<<20, token.DatabaseOf(1)), judge(64<<20, 0))
-	if judge(64<<20, token.DatabaseOf(2), origin.Note{Booted: unseenRun, Upgraded: true}) == nil {
+	if judge(64<<20, token.DatabaseOf(2), origin.Note{Booted: unseenRun, Reach: 300, Upgraded: true}) == nil {
 		t.Error("a write that may be from before an upgrade is reported lost")
 	}
 }
