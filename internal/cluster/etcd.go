@@ -47,7 +47,7 @@ func Dial(cfg *config.Etcd) (*clientv3.Client, error) {
 		DialOptions: []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
 			MinConnectTimeout: requestTimeout,
-		})},
+		}), grpc.WithChainUnaryInterceptor(new(logins).intercept)},
 	})
 }
 
