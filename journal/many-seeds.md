@@ -93,8 +93,8 @@ Seeds 20,000,000 to 20,008,799 of each scenario ran in batches of 100, each on t
 | --- | --- | --- |
 | 1 | No `LOST`, 20002352 | Fixed: [unnoted-twin](bugs/unnoted-twin.md) |
 | 2 | Stale, 20002735 and 20004617 | The model's transaction id 0 |
-| 1 | Stale, 20004518 | Not fixed. The primary is unlisted while etcd is restored with no node running, which the manual assumes away. |
+| 1 | Stale, 20004518 | [Fixed](bugs/two-stale-seeds.md). The primary is unlisted while etcd is restored with no node running. |
 | 21 | False `LOST` | Some are fixed, and the others are [false-lost](bugs/false-lost.md). |
-| 3 | Over 10 s to recover | 20003098 is fixed. 20005589 (scouting) and 20008357 (a member stays dead) are not traced. |
+| 3 | Over 10 s to recover | 20003098 is fixed. 20005589 (scouting) and 20008357 (a member stays dead) are [scout-patience](bugs/scout-patience.md). |
 
 It went on to seed 20,011,599, which makes 429,000 in all. The last 99,800 were at e1e8f7cc, and had five false `LOST` (20009368, 20009686, 20009797, 20011124, 20011414) and no other failure.

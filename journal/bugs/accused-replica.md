@@ -20,6 +20,7 @@ The simulated operator rebuilds such a replica only if the record has named both
 As in twin-followers, a replica that took one record from A and then turned to B would answer just the same. Even its log would be the same, so to clear the mark could give wrong rows.
 
 Seed 19100718 of `TestRandomFaultsWithLookups` at 354abfa6 has the same twins. The named one was out of reach while etcd was restored to before its naming, and the other answered.
+Seeds 21000478 (`TestRandomFaultsWithLookups/promotions` at e1e8f7cc) and 21000915 (`TestRandomPromotions` at 3fa094f6) end in the same refusal. Each has such twins around a restore of etcd, and was traced no further.
 
 ## The search for flaws
 The seed fails alike before and after the [changes for the real size](../real-size.md). Those only moved the first seed that shows the flaw `CatchUp` past this one.

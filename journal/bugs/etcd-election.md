@@ -22,7 +22,7 @@ They needed the lost member or etcd twice.
 - A keeper forgot a member's lock as soon as its connection failed. It now believes in it to the end of its term, as it does a silent member's, unless it has no other lock. Whoever takes the lock waits out that term anyway.
 - A fill waited for a proof from after it. If that is 150 ms late, its replica's own later answer now confirms it, provided that the replica is verified and the fill lies within the known run's log. If that replica has failed, the key is leased again.
 
-The first version lacked the second lease, and failed 4 of 20 seeds for one of the three members. A primary's fill still needs a proof.
+The first version lacked the second lease, and failed 4 of 20 seeds for one of the three members. A primary's fill still needs a proof. [Five runs of the bench](woken-primary.md#what-is-left) then refused no such read.
 
 ## Cost
 A few more fills when a member dies.

@@ -43,6 +43,8 @@ The refusals of those keys alone can exceed the bench's limit. These are three a
 | 354abfa6 | Passed once. Twice one key was refused in the first 10 s. | 1.82%, 3.39%, 1.61% | 0.631, 1.152, 0.573 | 98.07%, 97.67%, 98.16% |
 | 9fd8f980 | Passed twice. Once 0.136% were refused from 60 to 90 s: 3,817 reads of such keys. | 1.72%, 1.76%, 1.72% | 0.615, 0.615, 0.595 | 98.14%, 98.13%, 98.14% |
 
+At c21c7d96, without the 4 s and with [the fix of the single key](etcd-election.md#fix-for-the-misses-that-are-under-way), five runs of five passed on an idle machine, with no violation. They refused 1.63% to 1.69% in the second fault, and once 3.33%. No earlier commit was run beside them.
+
 To serve them would hide a write that a server in plain sight has acknowledged. So a run still fails if one of those keys is hot enough for the 5 s in which the bench leaves that server running.
 
 ## Test

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
@@ -114,8 +115,13 @@ func (ds *debts) problem() string {
 	if len(ds.owed) == 0 {
 		return ""
 	}
+	tables := make([]string, len(ds.owed))
+	for i, d := range ds.owed {
+		tables[i] = d.table
+	}
+	slices.Sort(tables)
 	return fmt.Sprintf("some of %s wait, since they have read far more rows than their entries have; "+
-		"run VACUUM ANALYZE, give the look-up an index with just its columns and where, and an order with few ties", ds.owed[0].table)
+		"run VACUUM ANALYZE, give the look-up an index with just its columns and where, and an order with few ties", strings.Join(tables, " and "))
 }
 
 // payDebts has the debts pay an instalment each in turn.
