@@ -11,7 +11,7 @@ PostgreSQL locks a table before its partitions. After a command on a partition o
 The table's own key, or any command that reaches down, had the table and waited for that partition. A second cycle was with a `COPY` into a partition, which locks its table only at the first row.
 
 ## Fix
-A command on a part of an unpublished table takes the table's lock before it runs. A comment takes none, since only the birthmark needs a look.
+A command on a part of an unpublished table, or on a partition's own `freshet_` triggers, takes the table's lock before it runs. A comment takes none, since only the birthmark needs a look.
 Where Freshet needs a whole tree, for a new key or to drop a trigger, it takes all the locks or none.
 
 The comment's lock-free `GRANT` then met another job's under load, which failed with "tuple concurrently updated". It now locks the one table that it grants.
@@ -23,5 +23,5 @@ The keys of one table's partitions are restored one at a time. Their rows and ot
 While a table is unpublished, `VALIDATE CONSTRAINT` on a partition can still deadlock with DDL on the table, as can a command that makes a partition unfit. One of the two then fails whole.
 
 ## Test
-`TestCommandsOnAnUnpublishedTableAndItsPartitionDoNotDeadlock` and `TestAPartitionIsLoadedWhileItsTableGetsItsKeyAndTriggers` stage each cycle, and fail without the fix. So does `TestATableIsPublishedWhileItsBirthmarkIsRestored`, and so did `TestAPartitionedTableIsRestoredInParallel`.
-Forty restores of three tables with sub-partitions, foreign keys and triggers, by 3 to 9 jobs on PostgreSQL 16 and 18, had no error.
+`TestCommandsOnAnUnpublishedTableAndItsPartitionDoNotDeadlock` and `TestAPartitionIsLoadedWhileItsTableGetsItsKeyAndTriggers` stage each cycle, and fail without the fix. So do `TestATableIsPublishedWhileItsBirthmarkIsRestored` and `TestAPartitionsTriggerIsRestoredBesideItsPublishedTablesForeignKey`, and so did `TestAPartitionedTableIsRestoredInParallel`.
+160 restores of three tables with sub-partitions, foreign keys and triggers, by 3 to 9 jobs on PostgreSQL 16 and 18, had no error.

@@ -173,8 +173,8 @@ BEGIN
 END
 $$;
 
--- After a command on any part of an unpublished table, freshet.relist locks that table, and a new primary key has freshet.guard lock
--- all its partitions. This takes those locks first. Otherwise, as in a parallel restore:
+-- After a command on any part of an unpublished table, freshet.relist locks that table. freshet.guard does after one on a partition's
+-- triggers, and for a new primary key it locks all the partitions. This takes those locks first. Otherwise, as in a parallel restore:
 --  1. One command locks a partition.
 --  2. Another locks the table, and waits for that partition.
 --  3. The first ends, and its event trigger waits for the table.
@@ -182,7 +182,7 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.lock_ahead(command text, path text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET jit = off AS $$
 DECLARE
-  roots oid[] := freshet.unpublished_roots();
+  roots oid[] := CASE WHEN command ~* '\mtrigger\s+"?freshet_' THEN freshet.cached_relations() ELSE freshet.unpublished_roots() END;
   t     record;
 BEGIN
   IF roots = '{}' THEN

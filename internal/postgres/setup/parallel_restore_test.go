@@ -82,3 +82,15 @@ func TestATableIsPublishedWhileItsBirthmarkIsRestored(t *testing.T) {
 	run(t, marker, "COMMIT")
 	shardtest.Must(t, <-keyed)
 }
+
+func TestAPartitionsTriggerIsRestoredBesideItsPublishedTablesForeignKey(t *testing.T) {
+	t.Parallel()
+	m := startWithSchema(t, specOf(2), partitioned+"; CREATE TABLE riders (id bigint PRIMARY KEY)")
+	trigger := pgtest.Value[string](t, m, "SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgrelid = 'early'::regclass AND tgname = 'freshet_truncate'")
+	gate := pgtest.Connect(t, m.DSN)
+	run(t, gate, "BEGIN; LOCK early")
+	first, second := queue(t, m, 1, trigger), queue(t, m, 2, "ALTER TABLE trips ADD FOREIGN KEY (id) REFERENCES riders")
+	run(t, gate, "COMMIT")
+	shardtest.Must(t, <-first)
+	shardtest.Must(t, <-second)
+}
