@@ -105,6 +105,9 @@ type shardRecord struct {
 	MarkBehind bool `json:"mark_behind"`
 	// Overprivileged lists the roles with rights in schema freshet that the set-up would take back.
 	Overprivileged []string `json:"overprivileged"`
+	// Unmanaged lists the owners of cached tables whose rights the set-up's role lacks, and SetUpRole names that.
+	Unmanaged []string `json:"unmanaged"`
+	SetUpRole string   `json:"set_up_role"`
 	// ForeignCode says why fills of a table are refused, and ends with the fix.
 	ForeignCode string `json:"-"`
 }
@@ -214,7 +217,11 @@ const interlockedRecordSQL = `SELECT to_jsonb(s) || jsonb_build_object('closed',
   'may_mark', (SELECT rolsuper FROM pg_proc JOIN pg_roles r ON r.oid = proowner WHERE pg_proc.oid = 'freshet.disk_mark'::regproc))
 FROM freshet.shard s`
 
-const rightsSQL = "SELECT json_build_object('overprivileged', array_agg(DISTINCT holder)) FROM freshet.wrong_rights() WHERE excess"
+const rightsSQL = `SELECT json_build_object('set_up_role', nspowner::regrole::text,
+  'overprivileged', ARRAY(SELECT DISTINCT holder FROM freshet.wrong_rights() WHERE excess),
+  'unmanaged', ARRAY(SELECT DISTINCT relowner::regrole::text FROM unnest(freshet.cached_relations()) root, freshet.tree(root) part JOIN pg_class c ON c.oid = part
+    WHERE NOT pg_has_role(nspowner, relowner, 'USAGE')))
+FROM pg_namespace WHERE nspname = 'freshet'`
 
 func readRecord(ctx context.Context, target postgres.Target) (*shardRecord, error) {
 	conn, err := target.Connect(ctx, postgres.ConnOptions{Purpose: postgres.Doctor})
@@ -231,7 +238,7 @@ func readRecord(ctx context.Context, target postgres.Target) (*shardRecord, erro
 	}
 	if record.Format >= catalog.RightsFormat {
 		if rights, err := queryJSON[shardRecord](ctx, conn, rightsSQL); err == nil {
-			record.Overprivileged = rights.Overprivileged
+			record.Overprivileged, record.Unmanaged, record.SetUpRole = rights.Overprivileged, rights.Unmanaged, rights.SetUpRole
 		}
 		_, err := postgres.Query(ctx, conn, "SELECT freshet.keep_readable(freshet.cached_relations())")
 		if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && strings.Contains(refusal.Where, "freshet.refuse_") {

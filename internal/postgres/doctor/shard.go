@@ -143,6 +143,10 @@ func judgeRights(n notes, record *shardRecord, rerun string) {
 	if problem, fix, found := strings.Cut(record.ForeignCode, "; "); found {
 		n.fault("misses are refused, since "+problem, fix)
 	}
+	if len(record.Unmanaged) > 0 {
+		n.warn("role "+record.SetUpRole+" ran the set-up, but lacks the rights of "+strings.Join(record.Unmanaged, " and ")+", so migrations of their cached tables can fail",
+			"make "+record.SetUpRole+" a superuser again, or a member of each of those roles")
+	}
 	switch {
 	case record.Format < catalog.InterlockFormat:
 		n.warn(setup.OldProblem+", and has no interlock", rerun)

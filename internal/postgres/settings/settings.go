@@ -46,6 +46,8 @@ func With(own map[string]string) Set {
 		// A position read in one statement bounds the next one's snapshot at this level only.
 		"default_transaction_isolation": "read committed",
 		"jit":                           "off",
+		// A worker has no socket, and so shows other settings than its session.
+		"debug_parallel_query": "off",
 		// The tier's SQL must mean what it says, and an error must leave the session.
 		"standard_conforming_strings": "on",
 		"array_nulls":                 "on",

@@ -88,7 +88,7 @@ DROP FUNCTION IF EXISTS freshet.ask_owner(oid, text) CASCADE;
 
 -- Returns the one value of a query, which must be text. It calls the table's rows t. It may keep no lock, and changes nothing.
 CREATE OR REPLACE FUNCTION freshet.ask_owner(relation regclass, query text) RETURNS text
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET row_security = off SET constraint_exclusion = off AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET row_security = off SET constraint_exclusion = off SET array_nulls = on AS $$
 DECLARE
   over   CONSTANT text := 'WITH t AS (TABLE %s) %s';
   class  pg_class := (SELECT c FROM pg_class c WHERE oid = relation);

@@ -2,7 +2,9 @@
 CREATE OR REPLACE FUNCTION freshet.grant_reads(k freshet.keys) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF NOT has_schema_privilege(k.reader, k.schema, 'USAGE') THEN
+  IF to_regrole(quote_ident(k.reader)) IS NULL THEN
+    RETURN; -- A dump does not bring the role. A set-up makes it, and comes here again.
+  ELSIF NOT has_schema_privilege(k.reader, k.schema, 'USAGE') THEN
     EXECUTE format('GRANT USAGE ON SCHEMA %I TO %I', k.schema, k.reader);
   END IF;
   -- The system columns tell a fill which partition a row is in, and whether a write to it is under way.
