@@ -294,7 +294,7 @@ func (r *run) cut(seam wal.Seam, discarded bool) {
 func (g *Lineage) Follow(next protocol.Incarnation) {
 	if g.Current != token.IncarnationOf(next.Booted) {
 		g.affirm()
-		g.notes = nil
+		g.notes, g.Unanimous = nil, 0 // What the members agreed on was another run.
 	}
 	g.edit()
 	g.segmentBytes, g.progress.Changed = next.Segment, 0

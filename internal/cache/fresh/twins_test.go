@@ -93,3 +93,16 @@ func TestBesideATwinOnlyAProofConfirmsALoss(t *testing.T) {
 		t.Error("a proof does not end the doubt")
 	}
 }
+
+// The new run may be a twin that nothing has named, while the primary is out of one keeper's reach.
+func TestWhatTheMembersAgreedOnBeforeANewRunConfirmsNoLoss(t *testing.T) {
+	v := viewAfter(writes(1, 100, 500))
+	v.Horizon, v.Lineage.Unanimous = 0, arrival
+	writes(2, 200, 300)(v)
+	if got := v.fateOfWrite(1, 1, 400); got != doubtful {
+		t.Errorf("the write's fate is %d before all members have answered beside the new run", got)
+	}
+	if v.Lineage.Unanimous = arrival; v.fateOfWrite(1, 1, 400) != lost {
+		t.Error("their answers do not end the doubt")
+	}
+}
