@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/freshet/freshet/internal/config"
@@ -49,10 +50,20 @@ func TestEtcdHoldsNoPasswordAndEveryRecordHasAFormat(t *testing.T) {
 	must(t, w.join("a").MarkOut(t.Context(), 0, "s0m1", true))
 	reply, err := w.client.Get(t.Context(), "/", clientv3.WithPrefix())
 	must(t, err)
-	if reply.Count != 11 {
-		t.Errorf("%d records, want one of each kind", reply.Count)
-	}
+	records := map[string]*mvccpb.KeyValue{}
 	for _, kv := range reply.Kvs {
+		records[string(kv.Key)] = kv
+	}
+	// This one came with the first Spec, and expires by itself.
+	reply, err = w.client.Get(t.Context(), "/freshet/"+youngKey, clientv3.WithRev(records["/freshet/"+specKey].CreateRevision))
+	must(t, err)
+	for _, kv := range reply.Kvs {
+		records[string(kv.Key)] = kv
+	}
+	if len(records) != 11 {
+		t.Errorf("%d records, want one of each kind", len(records))
+	}
+	for _, kv := range records {
 		if value := string(kv.Value); strings.Contains(value, "hunter2") || !strings.HasPrefix(value, `{"format":1,`) {
 			t.Errorf("%s = %s", kv.Key, value)
 		}
