@@ -10,10 +10,10 @@ An owner attached its cached table to a parent whose key called its function. Th
 The [check](owners-code.md) looked only at the table and below it. The planner also builds a partition's bounds from its ancestors' keys.
 
 ## Fix
-Those keys count, so the attach fails. Ancestors are found whatever the snapshot.
+Those keys count, so the attach fails. Ancestors are found whatever the snapshot. Where no event trigger vets them, their owners must be trusted too.
 
 ## Cost
 One more query after each `ALTER TABLE`.
 
 ## Test
-`TestNoCachedTableGetsAnAncestorWhoseKeyHasCode` failed before.
+`TestNoCachedTableGetsAnAncestorWhoseKeyHasCode` and `TestAnAncestorsOwnerWhomNothingVetsMustBeTrusted` failed before. `TestAnAncestorsKeyDoesNotRunAsAMover` passed when it was first tried.

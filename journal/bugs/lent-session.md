@@ -7,7 +7,7 @@ A model, by reading. Tests on real servers then showed it.
 A role put its function in the condition of an index on a table of its own, and a superuser ran `ANALYZE`. The function could then:
 
 - set `freshet.mending`, and give a cached table of its own an index whose code would run as the nodes' role,
-- set `freshet.setup`, and write to a server that had no admission,
+- set `freshet.setup`, or take the keepers' lock, and write to a server that had no admission,
 - drop a trigger of another role's cached table, with a quoted name that read as a command.
 
 ## Cause
@@ -15,6 +15,7 @@ A function that has its owner's rights cannot see its caller, so these went by t
 
 ## Fix
 The session's role counts for nothing there. `freshet.is_lent` knows such an operation by its refusal to close a cursor. `freshet.may_call` had the same mistake, after a restore without privileges.
+The first fix missed the lock, whose holder is another session. That now counts only for a WAL sender, as keepers are, or for a login of the nodes' role itself.
 
 ## Cost
 A subtransaction for each of the set-up's commands. An `ALTER TABLE` from such code cannot retype a routing column.

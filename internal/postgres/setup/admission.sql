@@ -95,13 +95,15 @@ $$;
 
 -- Whether a keeper admits this timeline. It holds a lock to say so, since the cache's role writes nothing.
 -- If another session keeps it from the usual lock, its WAL sender holds one whose first key is negative, and cannot be guessed.
+-- A superuser is a member of every role, so its plain session does not count: that may be lent to an owner's code.
 CREATE OR REPLACE FUNCTION freshet.keeper_admits() RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM pg_stat_clear_snapshot();
   RETURN EXISTS (SELECT FROM pg_locks l, pg_stat_get_activity(l.pid) a, pg_database d
     WHERE l.locktype = 'advisory' AND l.granted AND l.mode = 'ShareLock' AND (l.objid::bigint, l.objsubid) = (freshet.wal_timeline(), 2)
-      AND (l.classid = 1179800394 OR l.classid::integer < 0 AND l.pid IN (SELECT pid FROM pg_stat_get_wal_senders()))
+      AND CASE WHEN l.pid IN (SELECT pid FROM pg_stat_get_wal_senders()) THEN l.classid = 1179800394 OR l.classid::integer < 0
+        ELSE l.classid = 1179800394 AND a.usesysid = ANY (freshet.cache_roles()) END
       AND d.datname = current_database() AND l.database = d.oid AND freshet.is_cache_role(a.usesysid));
 END
 $$;

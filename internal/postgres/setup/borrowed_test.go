@@ -29,8 +29,10 @@ func TestCodeInAnAdministratorsSessionDoesNotTurnTheEventTriggersOff(t *testing.
 func TestCodeInAnAdministratorsSessionDoesNotPassTheInterlock(t *testing.T) {
 	t.Parallel()
 	m := promoted(t, specOf(1), ownersCode+tripsSQL+onDemand+scratchTable, "")
-	pgtest.Exec(t, m, "INSERT INTO orders VALUES ('SET freshet.setup = yes; INSERT INTO public.trips VALUES (7)')")
-	expectError(t, m, "ANALYZE scratch", held)
+	for _, claim := range []string{"SET freshet.setup = yes", "SELECT pg_advisory_xact_lock_shared(1179800394, 2)"} {
+		pgtest.Exec(t, m, "TRUNCATE orders; INSERT INTO orders VALUES ('"+claim+"; INSERT INTO public.trips VALUES (7)')")
+		expectError(t, m, "ANALYZE scratch", held)
+	}
 }
 
 func TestCodeInAnAdministratorsSessionDropsNoTriggerOfAnothersTable(t *testing.T) {

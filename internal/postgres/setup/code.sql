@@ -115,7 +115,7 @@ BEGIN
   END IF;
   SELECT pg_describe_object(class, id, 0) AS object, role::regrole INTO hazard FROM (
       SELECT DISTINCT ON (owner) * FROM (
-        SELECT c.tableoid, c.oid, relowner FROM freshet.tree(relation) part JOIN pg_class c ON c.oid = part
+        SELECT c.tableoid, c.oid, relowner FROM (SELECT freshet.tree(relation) UNION SELECT pg_partition_ancestors(relation)) AS kin(part) JOIN pg_class c ON c.oid = part
         UNION ALL
         SELECT n.tableoid, n.oid, nspowner FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = relation) AS object(class, id, owner)
       ORDER BY owner, class, id OFFSET 0) owned,
