@@ -10,7 +10,7 @@ A role with no grant gave a temporary table a trigger with one of Freshet's name
 Any `CREATE TRIGGER` under those settings counted if the command seemed to concern a table, and a session can write the note that says so.
 
 ## Fix
-The trigger must be on a cached table's partition, which was dropped before or attached under a dump's settings. Only the event triggers can [record that](V504.md).
+The trigger must be on a cached table or partition that is new under a dump's settings. Only the event triggers can [record that](V504.md).
 
 ## Cost
 None.

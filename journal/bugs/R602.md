@@ -12,7 +12,7 @@ A table counted as set aside only in the same transaction, and only while it was
 
 ## Fix
 The session notes which cached names its commands have taken from their tables. A new table under such a name is no restore while the old one exists, unless a later transaction makes it under a dump's settings.
-A dump's trigger counts only [on a new partition](R601.md).
+A dump's trigger counts only [on a new table or partition](R601.md).
 
 ## Cost
 If the rename and the creation are in different sessions, that still counts as a restore.

@@ -73,10 +73,13 @@ The schema drill used to disable the trigger in half of its rounds. That would n
 
 ## Two gaps (partly open)
 A transaction that was older than a partition listed it with an earlier id, so nodes waited for no old writer. Freshet now lists such a partition in a subtransaction.
-`TestAListingIsLateThoughItsTransactionIsOlderThanThePartition` fails without that. A listing by hand in such a transaction still passes for timely.
+`TestAListingIsLateThoughItsTransactionIsOlderThanThePartition` fails without that. A listing by hand in such a transaction still passes for timely, and `TestAListingByHandIsLateThoughItsTransactionIsOlderThanThePartition` is expected to fail.
+To a node, its ids are those of a partition that was attached under a savepoint and listed at the commit. To call both late would empty the table at each new partition of such a job.
+Freshet could list the ids of its own listings in the publication's comment. That was not built.
 
 A commit that cannot lock the publication leaves its partition unlisted, and nodes serve it meanwhile. Under `event_triggers = off`, a filter then hides writes until the listing.
 That looks like no filter at all, and to refuse both would stop a table whenever it gains a partition beside a long migration. That was not chosen.
+Two more ways were thought through, and not built. A listing in publication `freshet` meanwhile needs a lock that the long migration usually has too. A trigger that locks that publication for each writer would block the partition's writes behind the migration.
 `TestABriefRowFilterHidesNoWriteToAPartitionThatAwaitsItsListing` is expected to fail.
 
 ## Test

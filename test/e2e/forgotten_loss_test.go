@@ -1,10 +1,13 @@
 package e2e
 
 import (
+	"os"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
@@ -50,9 +53,25 @@ func TestADumpsRestoreOnAServerFromTheSameImageIsReportedThoughNoNodeSawIt(t *te
 
 func TestANodeWithoutEtcdThatRestartsReportsTheLossOfAWriteThatOnlyACloneHad(t *testing.T) {
 	t.Parallel()
-	standbys := map[string]string{"synchronous_standby_names": "ANY 1 (s0m0, s0m1, s0m2)"}
-	c := prepare(t, layout{store: pgtest.Options{Replicas: 3, Settings: standbys}, acks: "quorum"})
-	s := c.shards[0]
+	check(t, prepare(t, withClone).loseWhatOnlyACloneHad())
+}
+
+func TestThatLossIsReportedUnderSetUpFormat4(t *testing.T) {
+	t.Parallel()
+	script, err := os.ReadFile("../../internal/postgres/setup/testdata/format4.sql")
+	check(t, err)
+	c := newTier(t)
+	c.acks, c.settings = withClone.acks, fourBuckets
+	c.addShard(withClone).exec(strings.NewReplacer(`"shards": 2`, `"shards": 1`, `"initial_shards": 2`, `"initial_shards": 1`,
+		`"quorum": false`, `"quorum": true`, `"replicas": 0`, `"replicas": 2`, `"s0m0"`, `"s0m0", "s0m1", "s0m2"`).Replace(string(script)))
+	knownbug.Expect(t, "Z404", knownbug.ByChance(c.loseWhatOnlyACloneHad()))
+}
+
+var withClone = layout{acks: "quorum", store: pgtest.Options{Replicas: 3, Settings: map[string]string{"synchronous_standby_names": "ANY 1 (s0m0, s0m1, s0m2)"}}}
+
+// loseWhatOnlyACloneHad says what is wrong with the answer that the write's session gets.
+func (c *tier) loseWhatOnlyACloneHad() error {
+	t, s := c.T, c.shards[0]
 	old, successor, silent, clone := s.Members[0], s.Members[1], s.Members[2], s.Members[3]
 	s.listed = s.listed[:3]
 	c.start(1)
@@ -81,5 +100,5 @@ func TestANodeWithoutEtcdThatRestartsReportsTheLossOfAWriteThatOnlyACloneHad(t *
 	s.redirect(silent, successor)
 	eventually(t, func() error { return successor.Exec(t.Context(), "UPDATE trips SET rev = 1 WHERE id = 3") }) // once it is admitted
 	c.follows("trips:1", tripRow(1, 0))
-	check(t, c.untold(c.resume(loser), "trips:1"))
+	return c.untold(c.resume(loser), "trips:1")
 }

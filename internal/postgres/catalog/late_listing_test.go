@@ -1,13 +1,16 @@
 package catalog_test
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
-func TestAListingIsLateThoughItsTransactionIsOlderThanThePartition(t *testing.T) {
-	t.Parallel()
+// listFromOlderTransaction says what is wrong with the listing that a transaction makes of a partition which is newer than itself.
+func listFromOlderTransaction(t *testing.T, listing string) error {
+	t.Helper()
 	primary, spec := pgtest.Start(t, pgtest.Options{}).Primary(), specOf()
 	install(t, primary, richSQL, spec)
 	conn, older := connect(t, primary), pgtest.Connect(t, primary.DSN)
@@ -18,10 +21,26 @@ func TestAListingIsLateThoughItsTransactionIsOlderThanThePartition(t *testing.T)
 	}
 	run("BEGIN; SELECT pg_current_xact_id()")
 	pgtest.Exec(t, primary, "ALTER EVENT TRIGGER freshet DISABLE; CREATE TABLE top PARTITION OF t DEFAULT; ALTER EVENT TRIGGER freshet ENABLE ALWAYS")
-	run("SELECT freshet.publish(); COMMIT")
+	run(listing + "; COMMIT")
 	with := load(t, conn, spec).Tables[0]
-	pgtest.Exec(t, primary, "DROP TABLE top")
-	if without := load(t, conn, spec).Tables[0]; with.Problem != "" || with.Version.Publication == without.Version.Publication {
-		t.Errorf("the listing has no part in the mark, so probes would wait for no old writer; problem: %q", with.Problem)
+	if with.Problem != "" {
+		t.Fatal(with.Problem)
 	}
+	pgtest.Exec(t, primary, "DROP TABLE top")
+	if without := load(t, conn, spec).Tables[0]; with.Version.Publication == without.Version.Publication {
+		return errors.New("the listing has no part in the mark, so probes would wait for no old writer")
+	}
+	return nil
+}
+
+func TestAListingIsLateThoughItsTransactionIsOlderThanThePartition(t *testing.T) {
+	t.Parallel()
+	if err := listFromOlderTransaction(t, "SELECT freshet.publish()"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAListingByHandIsLateThoughItsTransactionIsOlderThanThePartition(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "brief-filter", listFromOlderTransaction(t, "ALTER PUBLICATION freshet_partitions ADD TABLE top"))
 }

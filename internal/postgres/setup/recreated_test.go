@@ -40,6 +40,7 @@ func TestOnlyATableThatIsMadeInThePlaceOfALostOneIsRestored(t *testing.T) {
 		{dumpsSettings + unkeyed + aside + ";" + tripsSQL, "false"},
 		{aside + "|" + dumpsSettings + tripsSQL, "true"},
 		{aside + "| DROP TABLE former |" + tripsSQL, "true"},
+		{aside + "; DROP TABLE former;" + tripsSQL, "true"},
 		{swap + "| DROP TABLE trips |" + tripsSQL, "true"},
 		{"ALTER TABLE trips ADD extra int; DROP TABLE trips; ALTER INDEX IF EXISTS other RENAME TO another;" + tripsSQL, "true"},
 	} {
@@ -147,4 +148,12 @@ func TestAPartitionIsRestoredFromBeforeAMove(t *testing.T) {
 		pgtest.Exec(t, m, "DELETE FROM early WHERE NOT freshet.owns_row('trips', id); ALTER TABLE trips ATTACH PARTITION early FOR VALUES FROM (MINVALUE) TO (100)"+end)
 		expect(t, m, isConfined+", (SELECT array_agg(id) FROM trips)", "(t,{2})")
 	})
+}
+
+func TestADumpThatFollowsARenameInOneTransactionIsARestore(t *testing.T) {
+	t.Parallel()
+	m := start(t, specOf(2), 0)
+	script := string(dump(t, m, "--table=trips", "--no-comments"))
+	restore(t, m, []byte("BEGIN; CREATE SCHEMA broken; ALTER TABLE trips SET SCHEMA broken;\n"+script+"\nCOMMIT;"))
+	expect(t, m, isRestored, "true")
 }
