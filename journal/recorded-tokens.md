@@ -23,7 +23,7 @@ The token says that it is recorded by lying one byte past a record's end. So its
 | A call that is parsed and bound in one round trip | Nothing that SQL can read tells it from the former. |
 | def741c's Go client | Its `CommitSQL` hands on the token even if that transaction fails. The record is made, and counts where it survives. |
 
-For these the older rules stay, so none could be deleted. A later record of the same run vouches for them too, and the second and third make one [if their transaction commits](bugs/W504.md).
+For these the older rules stay, so none could be deleted. A later record of the same run vouches for them too.
 
 ## What else was weighed
 

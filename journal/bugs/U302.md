@@ -22,7 +22,6 @@ That set-up stores nothing of a run, so both leave the same token and the same d
 To keep a token that lies just before the next run's start was weighed. It would spare only a quiet server's last write, and miss a restore that is followed by a write of the same size.
 
 A failover was weighed again. A replica that lagged can follow a restored copy past the token and then be promoted, and it shows the same fork, notes and start time as after a plain failover.
-A token within `BEGIN` is now [recorded when that commits](W504.md).
 
 ## Test
 `TestACrashAndARestartThatNoNodeSawLoseNothingWithNoWriteBetween` and `TestARestartThatNoNodeSawLosesNothingWithoutTheInterlock` were expected to fail, and pass.

@@ -1,4 +1,4 @@
-# W504: A token from a run with no cached write gets `LOST` at a restart (open if its transaction does not commit)
+# W504: A token from a run with no cached write gets `LOST` at a restart (open)
 
 ## Found by
 An independent tester (a model), on real processes.
@@ -9,14 +9,10 @@ A run writes no cached row, and so has no note. A session writes an uncached tab
 ## Cause
 Another history leaves the same. The session wrote a cached row just before the stop, and a copy from before the run was restored, and passed the token out of the nodes' reach.
 
-## Fix
-To keep the token would hide that loss, and the call [may take no transaction id](../recorded-tokens.md#who-gets-none). So it now leaves a cursor, which records the run's reach when its transaction commits.
-That also carries such tokens through a crash or a failover that no node watched ([U302](U302.md)). The tester's script holds.
+## What was tried
+To keep the token would hide that loss. Such a call cannot make the note either, as it [may take no transaction id](../recorded-tokens.md#who-gets-none).
 
-It is still open for a transaction that is rolled back, read-only or still open at the stop. So it is where `max_prepared_transactions` is set, since the cursor would fail `PREPARE TRANSACTION`.
-
-## Cost
-That commit takes a transaction id and a local flush, which was not timed.
+A cursor that made the record at the transaction's commit did mend the tester's script. But it held a snapshot while the connection idled, and was undone: see [W601](W601.md).
 
 ## Test
-`TestATokenWithinBeginIsVouchedForOnceThatCommits` fails without the fix. `TestAWritersTokenFromARunWithNoNoteOutlastsARestart` is expected to fail.
+`TestAWritersTokenFromARunWithNoNoteOutlastsARestart` is expected to fail.

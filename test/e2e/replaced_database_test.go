@@ -71,18 +71,21 @@ func TestAStoreThatTheShardsURLOnceLedToIsAnotherStore(t *testing.T) {
 	c.launch()
 	c.awaitFresh()
 	written := former.tokenOf(former.shards[0].Primary(), 1, 1)
-	_, err := c.answer(c.resume(written).Get, "trips:1")
-	if !errors.Is(err, freshet.ErrWriteLost) {
-		check(t, err)
+	_, alarm := c.answer(c.resume(written).Get, "trips:1")
+	if !errors.Is(alarm, freshet.ErrWriteLost) {
+		check(t, alarm)
 	}
-	knownbug.Expect(t, "UC3", err)
 
 	c.killNodes()
-	_, err = c.etcdClient().Delete(t.Context(), config.DefaultEtcdPrefix+"/past/remains/0/", clientv3.WithPrefix())
+	_, err := c.etcdClient().Delete(t.Context(), config.DefaultEtcdPrefix+"/past/remains/0/", clientv3.WithPrefix())
 	check(t, err)
 	c.launch()
 	c.reads(c.resume(written).Get, "trips:1", tripRow(1, 0))
+	knownbug.Expect(t, "UC3", alarm)
 }
+
+// copyRolesComment gives the statement that pg_dumpall would.
+const copyRolesComment = "SELECT format('COMMENT ON ROLE freshet IS %L', shobj_description('freshet'::regrole, 'pg_authid'))"
 
 func TestALoneNodeThatStartsOnAnotherServerEndsEarlierTokens(t *testing.T) {
 	variants(t, map[string]bool{"with the old server's roles": true, "with new roles": false}, func(t *testing.T, copied bool) {
@@ -91,7 +94,7 @@ func TestALoneNodeThatStartsOnAnotherServerEndsEarlierTokens(t *testing.T) {
 		s, old := c.shards[0], former.shards[0].Primary()
 		loser := former.tokenOf(old, 1, 1)
 		if copied {
-			s.exec(pgtest.Value[string](t, old, "SELECT format('COMMENT ON ROLE freshet IS %L', shobj_description('freshet'::regrole, 'pg_authid'))"))
+			s.exec(pgtest.Value[string](t, old, copyRolesComment))
 			c.setUp(s)
 		}
 		c.start(1)
@@ -101,4 +104,26 @@ func TestALoneNodeThatStartsOnAnotherServerEndsEarlierTokens(t *testing.T) {
 		}
 		knownbug.Expect(t, "H510", c.untold(c.resume(loser), "trips:1"))
 	})
+}
+
+func TestAStoreWhoseRolesWereCopiedIsAnotherStore(t *testing.T) {
+	t.Parallel()
+	c, other := prepare(t, solo), prepare(t, solo)
+	s, first := c.shards[0], other.shards[0]
+	s.exec("UPDATE freshet.badge SET badge = 4096")
+	first.exec("UPDATE freshet.badge SET badge = 4097")
+	other.setUp(first)
+	s.exec(pgtest.Value[string](t, first.Primary(), copyRolesComment))
+	c.start(1)
+	written := other.tokenOf(first.Primary(), 1, 1)
+	_, alarm := c.answer(c.resume(written).Get, "trips:1")
+	if !errors.Is(alarm, freshet.ErrWriteLost) {
+		check(t, alarm)
+	}
+
+	s.exec("COMMENT ON ROLE freshet IS NULL")
+	c.setUp(s)
+	c.replaceNodes()
+	c.reads(c.resume(written).Get, "trips:1", tripRow(1, 0))
+	knownbug.Expect(t, "W603", alarm)
 }

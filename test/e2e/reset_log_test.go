@@ -68,6 +68,9 @@ func TestARestartThatFindsNoStatisticsLosesNothing(t *testing.T) {
 func TestAResetOfTheLogIsReportedThoughNoNodeSawTheNextRun(t *testing.T) {
 	variants(t, map[string]func(*shard){
 		"that crashes": (*shard).crash,
+		"whose statistics are reset": func(s *shard) {
+			s.exec("SELECT pg_stat_reset_shared(kind), pg_stat_reset_slru(NULL) FROM unnest('{archiver,bgwriter,wal}'::text[]) kind")
+		},
 		"that writes and stops": func(s *shard) {
 			s.setRev(2, 1)
 			s.restart(s.Primary())

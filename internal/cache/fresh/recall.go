@@ -38,7 +38,8 @@ func (g *Lineage) Recalling() bool { return len(g.recalled) > 0 }
 // The shard has had its present heritage since a position.
 func (g *Lineage) Recall(badge keyspace.Badge, current protocol.Incarnation, since wal.LSN, answered bool) {
 	account := g.ownAccount(badge)
-	if account != nil && account.Booted != current.Booted && !answered {
+	shorter := account != nil && account.Booted == current.Booted && account.History.Equal(g.history) && 0 < current.Held && current.Held < lineageOf(account).progress.Held
+	if account != nil && (account.Booted != current.Booted || shorter) && !answered {
 		return
 	}
 	for _, r := range g.recalled {
@@ -52,6 +53,9 @@ func (g *Lineage) Recall(badge keyspace.Badge, current protocol.Incarnation, sin
 	}
 	then := lineageOf(account)
 	heritage := then.progress.Heritage
+	if shorter {
+		g.RollBack(then.progress.Held)
+	}
 	if account.Booted == current.Booted && account.History.Equal(g.history) {
 		g.progress.recalled = max(g.progress.recalled, min(account.Unquorate, then.progress.Held))
 	}

@@ -131,3 +131,16 @@ func TestADatabaseOnOtherServersThatWereAlreadyRunningEndsTheAccountsTokens(t *t
 		t.Errorf("a write of the account's run has fate %d, and one of a later run %d", known, unknown)
 	}
 }
+
+func TestANodeThatStartsFindsARollbackByTheAccount(t *testing.T) {
+	for answer, want := range map[wal.LSN]fate{300: lost, 600: familiar} {
+		current := protocol.Incarnation{Booted: secondRun, Resumed: 200, Held: 300}
+		v := starting(recorded(), oldBadge, wal.History{System: 1, Timeline: 1}, current)
+		v.Lineage.Recall(oldBadge, current, 0, false)
+		current.Held = answer
+		v.Lineage.Recall(oldBadge, current, 0, true)
+		if v.Lineage.Advance(Progress{Held: 900}); fateOf(v, secondRun, 400) != want {
+			t.Errorf("after an answer at %d, the fate is not %d", answer, want)
+		}
+	}
+}

@@ -27,21 +27,14 @@ func TestATokenThatEndsItsWritesQueryIsRecorded(t *testing.T) {
 	}
 }
 
-func TestATokenWithinBeginIsVouchedForOnceThatCommits(t *testing.T) {
+// CREATE INDEX CONCURRENTLY would wait for it.
+func TestATokenWithinBeginHoldsNoSnapshot(t *testing.T) {
 	t.Parallel()
 	primary := start(t, specOf(1), 0)
-	pgtest.Exec(t, primary, "CREATE ROLE app; CREATE TABLE other (n int); GRANT ALL ON other TO app")
-	for _, rest := range []string{"COMMIT", "INSERT INTO other VALUES (2); COMMIT"} {
-		primary.Kill()
-		shardtest.Must(t, primary.Start(t.Context()))
-		conn := pgtest.Connect(t, primary.DSN)
-		run(t, conn, "SET ROLE app; INSERT INTO other VALUES (1)")
-		run(t, conn, "BEGIN")
-		var text string
-		shardtest.Must(t, conn.QueryRow(t.Context(), "SELECT freshet.token()").Scan(&text))
-		run(t, conn, rest)
-		if reach := pgtest.Value[wal.LSN](t, primary, "SELECT coalesce((freshet.runs()->-1->>'Reach')::bigint, 0)"); reach < parse(t, text)[0].Asks() {
-			t.Errorf("after %s, the token is %s, and the record at %s", rest, text, reach)
-		}
+	conn := pgtest.Connect(t, primary.DSN)
+	run(t, conn, "BEGIN")
+	run(t, conn, "SELECT freshet.token()")
+	if pgtest.Value[bool](t, primary, "SELECT backend_xmin IS NOT NULL FROM pg_stat_activity WHERE pid = $1", int(conn.PgConn().PID())) {
+		t.Error("the idle transaction holds one")
 	}
 }

@@ -1,6 +1,12 @@
 -- pg_resetwal can leave a run's record on the disk without the rows. If no node sees the next run, only the log tells that from a crash:
 -- a reset begins a segment with a record that has none before it. Recovery keeps that segment until the log has left it.
 
+-- When four kinds of statistics were last reset, in the order that pg_stat_reset_shared takes them.
+CREATE OR REPLACE FUNCTION freshet.statistics_resets() RETURNS timestamptz[] LANGUAGE sql
+  RETURN ARRAY[(pg_stat_get_archiver()).stats_reset, pg_stat_get_bgwriter_stat_reset_time(), (SELECT min(stats_reset) FROM pg_stat_get_slru()), (pg_stat_get_wal()).stats_reset];
+
+CREATE OR REPLACE FUNCTION freshet.recovery_id(reset timestamptz) RETURNS bigint LANGUAGE sql STABLE RETURN 1 + (extract(epoch FROM reset) * 1000000)::bigint % 1048573;
+
 -- Whether a file of the log begins so, or NULL if it is not that of a segment. Its header has 40 bytes.
 CREATE OR REPLACE FUNCTION freshet.begins_anew(file text, start bigint) RETURNS boolean
 LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
@@ -23,11 +29,11 @@ DECLARE
   anew     boolean;
   seen     bigint;
 BEGIN
-  IF (marks >> 21 = own >> 21 AND began / segment > reached AND (pg_last_wal_replay_lsn() IS NOT NULL OR own >> 1 & 0xFFFFF <> 0 AND marks >> 1 <> own >> 1)) IS NOT TRUE THEN
+  IF (marks >> 21 = own >> 21 AND began / segment > reached AND (pg_last_wal_replay_lsn() IS NOT NULL OR NOT EXISTS (SELECT FROM unnest(freshet.statistics_resets()) reset WHERE freshet.recovery_id(reset) = marks >> 1 & 0xFFFFF))) IS NOT TRUE THEN
     RETURN unknown; -- Nothing looks like a reset after a crash.
   END IF;
   BEGIN
-    suspect := pg_last_wal_replay_lsn() IS NULL AND pg_stat_get_bgwriter_stat_reset_time() - pg_postmaster_start_time() BETWEEN '0' AND '1 min'
+    suspect := pg_last_wal_replay_lsn() IS NULL AND own >> 1 & 0xFFFFF <> 0 AND pg_stat_get_bgwriter_stat_reset_time() - pg_postmaster_start_time() BETWEEN '0' AND '1 min'
       AND (SELECT redo_lsn = checkpoint_lsn AND (redo_lsn - '0/0') % segment <= 40 FROM pg_control_checkpoint());
     SELECT bool_or(first), count(DISTINCT number) FILTER (WHERE NOT first) INTO anew, seen
     FROM (SELECT name, ('x' || substr(name, 9, 8))::bit(32)::bigint * (4294967296 / segment) + ('x' || right(name, 8))::bit(32)::bigint AS number

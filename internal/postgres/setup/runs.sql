@@ -73,11 +73,10 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.run_marks() RETURNS bigint
 LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
   SELECT (freshet.contents_id() << 41) | (freshet.cluster_id() % 1048573 << 21)
-    | CASE WHEN at_once THEN 1 + (extract(epoch FROM reset) * 1000000)::bigint % 1048573 << 1 ELSE 0 END
+    | CASE WHEN at_once THEN freshet.recovery_id(reset) << 1 ELSE 0 END
     | (reset >= pg_postmaster_start_time() OR pg_last_wal_replay_lsn() IS NOT NULL)::integer
   FROM (SELECT reset, count(*) > 1 AND max(kind) > 2 AS at_once -- A user's reset of all kinds can take the first two in one microsecond.
-    FROM unnest(ARRAY[(pg_stat_get_archiver()).stats_reset, pg_stat_get_bgwriter_stat_reset_time(), (SELECT min(stats_reset) FROM pg_stat_get_slru()), (pg_stat_get_wal()).stats_reset])
-      WITH ORDINALITY AS kinds(reset, kind) GROUP BY reset ORDER BY reset LIMIT 1) oldest
+    FROM unnest(freshet.statistics_resets()) WITH ORDINALITY AS kinds(reset, kind) GROUP BY reset ORDER BY reset LIMIT 1) oldest
 $$;
 
 -- Whether the rows of some earlier marks are still those of the present ones. Two fresh clusters give one dump the same oids, so across clusters the digest is not enough.
@@ -180,20 +179,6 @@ BEGIN
     EXECUTE 'CLOSE freshet_reach';
   END IF;
   EXECUTE 'DECLARE freshet_reach NO SCROLL CURSOR WITH HOLD FOR SELECT freshet.note_reach(false) WHERE NOT current_setting(''transaction_read_only'')::boolean';
-END
-$$;
-
--- For a token within BEGIN, which cannot count on its record. If the transaction commits, that vouches for the token even so. It waits for no replica.
-CREATE OR REPLACE FUNCTION freshet.note_reach_if_committed() RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  IF current_setting('max_prepared_transactions') <> '0' THEN
-    RETURN; -- The cursor would fail PREPARE TRANSACTION.
-  ELSIF EXISTS (SELECT FROM pg_cursor() WHERE name = 'freshet_reach') THEN
-    EXECUTE 'CLOSE freshet_reach';
-  END IF;
-  EXECUTE $query$DECLARE freshet_reach NO SCROLL CURSOR WITH HOLD FOR SELECT freshet.note_reach(true) WHERE CASE WHEN NOT freshet.may_note_reach() THEN false
-    WHEN pg_current_xact_id_if_assigned() IS NULL THEN set_config('synchronous_commit', 'local', true) IS NOT NULL ELSE true END$query$;
 END
 $$;
 

@@ -155,8 +155,6 @@ BEGIN
     IF recorded THEN
       flushed := flushed + (flushed - '0/0')::bigint % 2 + 1;
     END IF;
-  ELSIF unfinished AND freshet.may_note_reach() THEN
-    PERFORM freshet.note_reach_if_committed();
   END IF;
 
   whole := freshet.token_head(freshet.compiled(), false)
