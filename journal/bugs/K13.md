@@ -70,7 +70,7 @@ Half of those rows only filled the last 8 MB of log, which a scout does not sum 
 ## Not traced
 `TestGoInstallFromAGitURLDoesTheMainJob` failed once with a load average of 219: its sandbox exited as it started. The log was not kept. Twelve more sandboxes, four at a time at a load average of over 100, all started.
 
-`TestTheNextProbeOfEachMemberShowsAChangeOfTriggers` once found one of its servers gone, at a load average of about 100. 27 more runs passed. A test that fails now prints the log of each server that is down.
+`TestTheNextProbeOfEachMemberShowsAChangeOfTriggers` once found one of its servers gone, at a load average of about 100. 27 more runs passed, and 40 on a later busy day. One guess is unproved: the machine has 32,768 process ids and reuses them quickly, and a paused server's children are signalled by id. A test that fails now prints the log of each server that is down.
 
 The one failure of `TestANodeJoinsWithNoOriginRead` led to [a bug](late-holder.md).
 

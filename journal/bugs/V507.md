@@ -12,7 +12,7 @@ The table's own key, or any command that reaches down, had the table and waited 
 
 ## Fix
 A command on a part of an unpublished table, or on a partition's own `freshet_` triggers, takes the table's lock before it runs. A comment takes none, since only the birthmark needs a look.
-Where Freshet needs a whole tree, for a new key or to drop a trigger, it takes all the locks or none.
+Where Freshet needs a whole tree, for a new key or a dump's trigger, it takes all the locks or none, [within a limit](V602.md).
 
 The comment's lock-free `GRANT` then met another job's under load, which failed with "tuple concurrently updated". It now locks the one table that it grants.
 

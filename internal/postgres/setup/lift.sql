@@ -137,37 +137,35 @@ CREATE OR REPLACE FUNCTION freshet.follows_ddl() RETURNS boolean LANGUAGE sql ST
   RETURN EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet' AND evtenabled = 'A');
 
 -- Locks a table and its partitions against everyone. Whoever writes straight to a partition locks that first, and its table second,
--- so this waits for a partition only while it holds nothing. If short transactions keep getting in between, it waits for a moment.
+-- so this waits for a partition only while it holds nothing. One that is in the way again and again has readers, among which it queues as usual.
 CREATE OR REPLACE FUNCTION freshet.lock_all_or_none(relation regclass) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  patience text := current_setting('lock_timeout');
-  part     regclass;
-  misses   integer := 0;
-  since    timestamptz;
+  part   regclass;
+  misses regclass[] := '{}';
+  queues boolean := false;
 BEGIN
   LOOP
     part := NULL;
     BEGIN
       EXECUTE format('LOCK ONLY %s', relation);
-      SET LOCAL lock_timeout = '20ms';
       FOR part IN SELECT oid FROM freshet.tree(relation) below JOIN pg_class ON oid = below
           WHERE oid <> relation AND relkind <> 'f' AND pg_has_role(relowner, 'USAGE') AND has_schema_privilege(relnamespace, 'USAGE') LOOP
-        EXECUTE format('LOCK ONLY %s %s', part, CASE WHEN misses < 5 THEN 'NOWAIT' END);
+        EXECUTE format('LOCK ONLY %s %s', part, CASE WHEN NOT queues THEN 'NOWAIT' END);
       END LOOP;
-      PERFORM set_config('lock_timeout', patience, true);
       RETURN;
     EXCEPTION WHEN lock_not_available THEN
-      IF part IS NULL THEN
+      IF part IS NULL OR queues THEN
         RAISE;
       END IF;
     END;
-    since := clock_timestamp();
+    misses := misses || part;
+    queues := cardinality(array_positions(misses, part)) >= 5;
     BEGIN
       EXECUTE format('LOCK ONLY %s', part);
       RAISE SQLSTATE 'FR000'; -- which lets go of it
     EXCEPTION WHEN SQLSTATE 'FR000' OR undefined_table THEN
-      misses := CASE WHEN clock_timestamp() - since < interval '20 ms' THEN misses + 1 ELSE 0 END;
+      NULL;
     END;
   END LOOP;
 END
@@ -221,13 +219,14 @@ BEGIN
         regexp_matches(altered[2], format('\malter\s+(?:column\s+)?(%1$s)\s+(?:set\s+data\s+)?type\M|\mdrop\s+(?:column\s+)?(?:if\s+exists\s+)?(%1$s)', freshet.a_word()), 'gi') change
       UNION
       SELECT freshet.meant(made[2], path), NULL, made[1] FROM regexp_matches(command, '\mCREATE TRIGGER[ "]+(freshet_\w+)"? [A-Z ]+ ON +' || freshet.a_name(), 'g') made)
-    SELECT DISTINCT tgname, tgrelid::regclass FROM named JOIN pg_class c ON c.oid = relation
+    SELECT DISTINCT tgname, tgrelid::regclass, trigger IS NOT NULL AS dumped FROM named JOIN pg_class c ON c.oid = relation
       JOIN pg_trigger g ON tgrelid = c.oid AND tgname = ANY (freshet.trigger_names()) AND tgparentid = 0
     WHERE pg_has_role(session_user, relowner, 'MEMBER') AND (tgname = trigger OR EXISTS (
       SELECT FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
       WHERE (classid, objid, refclassid) = (g.tableoid, g.oid, c.tableoid) AND attname = (parse_ident(attribute, false))[1]::name))
   LOOP
-    PERFORM freshet.lock_all_or_none(t.tgrelid);
+    PERFORM freshet.lock_all_or_none(t.tgrelid) WHERE t.dumped;
+    EXECUTE format('LOCK ONLY %s', t.tgrelid);
     PERFORM freshet.require_present(ARRAY[t.tgrelid::oid]);
     begun := freshet.begin_mending();
     EXECUTE format('DROP TRIGGER IF EXISTS %I ON %s', t.tgname, t.tgrelid);

@@ -1,7 +1,9 @@
 package setup_test
 
 import (
+	"context"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
@@ -93,4 +95,27 @@ func TestAPartitionsTriggerIsRestoredBesideItsPublishedTablesForeignKey(t *testi
 	run(t, gate, "COMMIT")
 	shardtest.Must(t, <-first)
 	shardtest.Must(t, <-second)
+}
+
+func TestAMigrationGetsItsTurnAmongAPartitionsReaders(t *testing.T) {
+	t.Parallel()
+	spec := specOf(2)
+	spec.Tables[0].RouteBy = "id"
+	m := startWithSchema(t, spec, "CREATE TABLE trips (id int, day int, PRIMARY KEY (id, day)) PARTITION BY LIST (day); CREATE TABLE early PARTITION OF trips DEFAULT")
+	ctx, stop := context.WithCancel(t.Context())
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer stop()
+	for range 4 {
+		conn := pgtest.Connect(t, m.DSN)
+		readers.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = conn.Exec(t.Context(), "SELECT count(*), pg_sleep(0.05 + random() / 10) FROM early") // Only its lock matters.
+			}
+		})
+	}
+	shardtest.AwaitSQL(t, m, "SELECT count(*) > 1 FROM pg_locks WHERE relation = 'early'::regclass")
+	for _, migration := range []string{"ALTER id TYPE bigint", "DROP CONSTRAINT trips_pkey", "ADD PRIMARY KEY (id, day)"} {
+		pgtest.Exec(t, m, "SET statement_timeout = '30s'; ALTER TABLE trips "+migration)
+	}
 }
