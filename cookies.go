@@ -39,7 +39,7 @@ const (
 // CookieMiddleware is Middleware for browsers: it also keeps the session in cookies, so pages need
 // no script. Put it only in front of handlers that read or write.
 //
-// Without Options.CookieDomain, a domain's other hosts read strictly for a few seconds after a new position. So does another site's request that brings no cookies.
+// Without Options.CookieDomain, a domain's other hosts read strictly for a few seconds on hearing of a new position. So does another site's request that brings no cookies.
 //
 // Requests may overlap. Their responses can then be held for up to 50 ms, so that they share a cookie.
 // A browser's token of over 1 KB is left out of the response's header, unless the request had that header too.
@@ -109,6 +109,9 @@ func (w *tokenWriter) replaceCookies(text string) {
 		moved = spare(outdated, carried)
 	}
 	var next batch
+	if w.news != "" {
+		w.setCookie(heardCookie, w.news, elsewhereLife)
+	}
 	unsaved := except(positions, carried)
 	if (len(unsaved) > 0 || w.astray) && len(w.request.CookiesNamed(browserCookie)) == 0 {
 		w.setCookie(browserCookie, newBrowserName(), cookieLife)

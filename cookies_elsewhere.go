@@ -2,6 +2,7 @@ package freshet
 
 import (
 	"cmp"
+	"crypto/rand"
 	"net"
 	"net/http"
 	"net/url"
@@ -15,20 +16,33 @@ import (
 // A browser does not always bring its session: positions are for one host, and another site's request may come with no cookies.
 // Such a session reads strictly for a while, which needs no position.
 const (
-	// elsewherePrefix begins the cookies that tell a domain's other hosts of a new position. They hold nothing, and last as recentCookie does.
-	elsewherePrefix = "freshet_elsewhere"
+	// elsewherePrefix begins the cookies that tell a domain's other hosts of a new position, by a new random value. They last as long as a replica may lag.
+	elsewherePrefix, elsewhereLife = "freshet_elsewhere", time.Hour
+	// heardCookie has a digest of the last that a host has acted on.
+	heardCookie = "freshet_heard"
 	// mostLabels is the longest domain that may be a host's widest, as example.co.uk has three.
 	mostLabels = 4
 )
 
-// mayLackCookies reports whether a browser may have lately got a position that this request does not bring.
-func mayLackCookies(r *http.Request) bool {
+// newsFromElsewhere returns a digest of the other hosts' cookies, unless this host has acted on just those.
+func newsFromElsewhere(r *http.Request) string {
+	var told []string
 	own := elsewhereCookie(r)
-	if slices.ContainsFunc(r.Cookies(), func(c *http.Cookie) bool {
-		return c.Name == elsewherePrefix || strings.HasPrefix(c.Name, elsewherePrefix) && c.Name != own
-	}) {
-		return true
+	for _, c := range r.Cookies() {
+		if c.Name == elsewherePrefix || strings.HasPrefix(c.Name, elsewherePrefix) && c.Name != own {
+			told = append(told, c.Value)
+		}
 	}
+	slices.Sort(told)
+	news := digest(strings.Join(told, ","))
+	if heard, err := r.Cookie(heardCookie); len(told) == 0 || err == nil && heard.Value == news {
+		return ""
+	}
+	return news
+}
+
+// mayLackCookies reports whether a request is another site's, with which a browser may have sent none.
+func mayLackCookies(r *http.Request) bool {
 	if _, scripted := r.Header[TokenHeader]; scripted || len(r.CookiesNamed(browserCookie)) > 0 {
 		return false
 	}
@@ -50,10 +64,11 @@ func (s *Session) readStrictly() {
 func elsewhereCookie(r *http.Request) string {
 	host := ownHost(r)
 	if !inDomain(host) {
-		var sure bool
-		if host, sure = browserOf(r); !sure {
+		browser, err := r.Cookie(browserCookie)
+		if err != nil || isNewName(browser.Value) {
 			return elsewherePrefix
 		}
+		host = browser.Value
 	}
 	return elsewherePrefix + "_" + digest(host)
 }
@@ -70,11 +85,11 @@ func (w *tokenWriter) tellOtherHosts() {
 	hosts := slices.DeleteFunc([]string{ownHost(w.request), hostIn(header.Get("Origin")), hostIn(header.Get("Referer"))}, func(host string) bool {
 		return !inDomain(host)
 	})
-	labels := strings.Split(cmp.Or(hosts...), ".")
+	labels, value := strings.Split(cmp.Or(hosts...), "."), rand.Text()[:8]
 	for count := 2; count <= min(len(labels), mostLabels); count++ {
 		cookie := w.newCookie(elsewhereCookie(w.request))
-		cookie.Domain, cookie.MaxAge, cookie.HttpOnly = strings.Join(labels[len(labels)-count:], "."), int(recentLife.Seconds()), true
-		if cookie.Value = "1"; cookie.Valid() == nil {
+		cookie.Domain, cookie.MaxAge, cookie.HttpOnly = strings.Join(labels[len(labels)-count:], "."), int(elsewhereLife.Seconds()), true
+		if cookie.Value = value; cookie.Valid() == nil {
 			http.SetCookie(w, cookie)
 		}
 	}

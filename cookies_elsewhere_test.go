@@ -91,3 +91,19 @@ func TestAnotherSitesRequestWithNoCookiesReadsStrictly(t *testing.T) {
 		}
 	}
 }
+
+// Under rollout, the first read there must also avoid a replica that lags by far more than the staleness bound.
+func TestAnotherHostHearsOfAWriteOnceHoweverLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		jar, direct := newJar(), func(*http.Request) {}
+		for lsn := range 2 {
+			visitAt(t, jar, "api.shop.test", positions(writtenLog, 0, 1, 8*lsn), direct)
+			for _, want := range []bool{true, false} {
+				time.Sleep(10 * time.Minute)
+				if got := visitAt(t, jar, "www.shop.test", "", direct); asksForStrictReads(got) != want {
+					t.Errorf("after write %d it got %q, want strict reads: %t", lsn, got, want)
+				}
+			}
+		}
+	})
+}

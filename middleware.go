@@ -81,7 +81,7 @@ func (c *Client) middleware(next http.Handler, setsCookies bool) http.Handler {
 		if setsCookies {
 			stamped.cookies, stamped.visit = session.takeCookies(r), piles.begin(r)
 			defer piles.end(stamped.visit)
-			if stamped.astray = mayLackCookies(r); stamped.astray {
+			if stamped.astray, stamped.news = mayLackCookies(r), newsFromElsewhere(r); stamped.astray || stamped.news != "" {
 				session.readStrictly()
 			}
 		}
@@ -185,7 +185,8 @@ type tokenWriter struct {
 	cookies              map[string]string
 	visit                *visit
 	setsCookies, stamped bool
-	// astray says that it may have lacked some.
+	// astray says that it may have lacked some, and news is what other hosts have set.
+	news   string
 	astray bool
 	began  time.Time
 	// lost names what the handler has been told of.

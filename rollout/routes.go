@@ -21,14 +21,17 @@ type routes struct {
 	// owned has a 1 for each of its buckets, and moves its claims on those that it has taken or released.
 	owned string
 	moves origin.Ownership
-	at    time.Time
+	// seized has the buckets that it has ever seized.
+	seized keyspace.Buckets
+	at     time.Time
 }
 
 const routesSQL = `SELECT buckets, freshet.owned_buckets()::text,
   (SELECT coalesce(json_agg(k), '[]')::text FROM (SELECT prefix, kinds, route, method, function, bounds FROM freshet.keys) k),
   (SELECT coalesce(json_agg(c ORDER BY bucket), '[]')::text FROM (SELECT bucket, epoch, owned, owned AND digest = epoch AS seized,
       CASE WHEN NOT owned OR digest & 4294967295 = epoch THEN (digest >> 32) & 4294967295 | 1 END AS rows
-    FROM freshet.ownership LEFT JOIN freshet.released USING (bucket) WHERE epoch > 1) c)
+    FROM freshet.ownership LEFT JOIN freshet.released USING (bucket) WHERE epoch > 1) c),
+  (SELECT coalesce(json_agg(~bucket), '[]')::text FROM freshet.released WHERE bucket < 0)
 FROM freshet.shard`
 
 func noRoutes(shard int) routes {
@@ -36,8 +39,8 @@ func noRoutes(shard int) routes {
 }
 
 func (p *primary) askRoutes(ctx context.Context) (routes, error) {
-	rs, buckets, text, claims := noRoutes(p.shard), 0, "[]", "[]"
-	if err := p.ask(ctx, routesSQL, &buckets, &rs.owned, &text, &claims); err != nil {
+	rs, buckets, text, claims, seized := noRoutes(p.shard), 0, "[]", "[]", "[]"
+	if err := p.ask(ctx, routesSQL, &buckets, &rs.owned, &text, &claims, &seized); err != nil {
 		return rs, err
 	}
 	var tables []struct {
@@ -46,7 +49,7 @@ func (p *primary) askRoutes(ctx context.Context) (routes, error) {
 		Route            int
 		Method           keyspace.Method
 	}
-	err := errors.Join(json.Unmarshal([]byte(text), &tables), json.Unmarshal([]byte(claims), &rs.moves.Claims))
+	err := errors.Join(json.Unmarshal([]byte(text), &tables), json.Unmarshal([]byte(claims), &rs.moves.Claims), json.Unmarshal([]byte(seized), &rs.seized))
 	for _, t := range tables {
 		table := keyspace.Table{Name: t.Prefix, RouteColumn: t.Route - 1, Routing: keyspace.Routing{By: t.Method, Buckets: buckets, Function: t.Function, Bounds: t.Bounds}}
 		for _, kind := range t.Kinds {

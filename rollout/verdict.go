@@ -42,7 +42,7 @@ func (ps *primaries) standing(ctx context.Context, part token.Part, key string, 
 	case part.Shard != owner.routes.shard:
 	case owner.disowns(part):
 		return ofStranger(claim)
-	case owner.keeps(part) && !mayHaveReturned(claim, part):
+	case owner.keeps(part) && !ps.seizedSince(ctx, part, claim):
 		return vouched
 	default:
 		return doubted
@@ -58,9 +58,16 @@ func (ps *primaries) standing(ctx context.Context, part token.Part, key string, 
 	return present.handedOver(part, key, claim)
 }
 
-// mayHaveReturned reports whether a bucket may have been elsewhere since a part of its present shard, and so have been seized there.
-// One move raises the epoch twice.
-func mayHaveReturned(claim origin.Claim, part token.Part) bool { return claim.Epoch > part.Epoch+2 }
+// seizedSince reports whether a bucket has come to a part's shard since the part, and has ever been seized. It may have left with the part's write, and come back without.
+func (ps *primaries) seizedSince(ctx context.Context, part token.Part, claim origin.Claim) bool {
+	return claim.Epoch > part.Epoch && slices.ContainsFunc(ps.shards, func(p *primary) bool {
+		known, err := p.runs.last(), error(nil)
+		if known.routes.tables == nil {
+			known, err = p.present(ctx)
+		}
+		return err != nil || slices.Contains(known.routes.seized, claim.Bucket)
+	})
+}
 
 // ofStranger is the standing of a part that is of another store, or of a shard that is gone.
 func ofStranger(claim origin.Claim) standing {
@@ -95,7 +102,7 @@ func (s *session) judge(ctx context.Context, key string, parts []token.Part, own
 	worst := unrelated
 	for _, part := range parts {
 		// To ask about these too would send Freshet every read, at any share.
-		if part.Queried() && part.Shard == owner.routes.shard && owner.has(part) && !mayHaveReturned(owner.routes.place(key).claim, part) {
+		if part.Queried() && part.Shard == owner.routes.shard && owner.has(part) && owner.routes.place(key).claim.Epoch <= part.Epoch {
 			continue
 		}
 		if standing := s.primaries.standing(ctx, part, key, owner); standing != unrelated {
@@ -142,7 +149,7 @@ func (s *session) decide(ctx context.Context, key string, parts []token.Part, wo
 		return nil
 	case s.givesUp(err, present):
 		kept = slices.DeleteFunc(slices.Clone(parts), func(part token.Part) bool {
-			return part.Shard != present.routes.shard || !present.keeps(part) || mayHaveReturned(present.routes.place(key).claim, part)
+			return part.Shard != present.routes.shard || !present.keeps(part) || s.primaries.seizedSince(ctx, part, present.routes.place(key).claim)
 		})
 		return s.report(fmt.Errorf("rollout: %w: %w", freshet.ErrWriteLost, errDoubted), parts, kept)
 	}

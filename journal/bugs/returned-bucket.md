@@ -10,10 +10,12 @@ A session wrote or queried a row. Its bucket was seized from an older copy, and 
 A primary vouched for any part of its own log.
 
 ## Fix
-It does not if it took the key's bucket more than one move after that part. The nodes decide then.
+It does not if it took the key's bucket after that part, and some shard has ever seized that bucket. The nodes decide then.
+
+**A wrong guess** (Y601, found by an independent tester, a model): more than two epochs since the part seemed to mean more than one move. But a take follows the giver's epoch, which may be far ahead, so one clean move gave `ErrWriteLost`.
 
 ## Cost
-At a share of 0 with no node, a session that was idle through several moves can get `ErrWriteLost` once for a bucket that has only arrived. Two moves of one bucket were a doubt already.
+At a share of 0 with no node, a bucket that was ever seized gives `ErrWriteLost` once to a session with an earlier part of its new shard. If the seizing shard has been removed, only nodes can know.
 
 ## Test
-`TestWithNoNodeASeizureIsReportedAfterItsBucketHasReturned`.
+`TestWithNoNodeASeizureIsReportedAfterItsBucketHasReturned` and `TestWithNoNodeMovesFromALaterEpochAreNoLoss`.

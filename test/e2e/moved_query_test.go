@@ -51,3 +51,16 @@ func TestWithNoNodeASeizureIsReportedAfterItsBucketHasReturned(t *testing.T) {
 	a.gets(home, "lost 1 1", sessions...)
 	a.gets(home, "3 3", a.sessions(home, 3)...)
 }
+
+func TestWithNoNodeMovesFromALaterEpochAreNoLoss(t *testing.T) {
+	t.Parallel()
+	a := withNoNode(t, layout{shards: 2, settings: fourBuckets})
+	successor, former := a.shards[0], a.shards[1]
+	earlier := a.tokenOf(successor.Primary(), 4, 1)
+	successor.exec(former.release("{3}"))
+	former.exec(successor.release("{2}"))
+	sessions := a.sessions(former, 2)
+	successor.asMover("INSERT INTO trips VALUES (1, 2)")
+	successor.exec(former.release("{1}"))
+	a.gets(successor, "2 2", append(sessions, earlier)...)
+}
