@@ -23,9 +23,23 @@ type flush struct {
 
 const flushSQL = `SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint, pg_current_snapshot()::text, (freshet.flushed() - '0/0')::bigint`
 
+// PostgreSQL 16 flushes on demand only at a commit, and its idle WAL writer sleeps for seconds. On a server that awaits its admission, keepers would take that commit for a write.
+const (
+	nudgeSQL = `SELECT CASE WHEN current_setting('server_version_num')::integer < 170000
+  AND (NOT freshet.holds_writes() OR pg_sequence_last_value('freshet.admitted') = freshet.admission())
+  THEN set_config('synchronous_commit', 'local', true) || pg_logical_emit_message(true, 'freshet', '')::text END IS NOT NULL`
+	nudgeAfter = 20 * time.Millisecond
+)
+
+func (p *primary) askNudge(ctx context.Context) (committed bool, err error) {
+	err = p.ask(ctx, nudgeSQL, &committed)
+	return committed, err
+}
+
 var errRestarted = errors.New("it has restarted")
 
 func (p *primary) askFlush(ctx context.Context) (f flush, _ error) {
+	defer time.AfterFunc(nudgeAfter, func() { p.nudging.join(ctx, time.Now()) }).Stop()
 	var booted, end int64
 	if err := p.ask(ctx, flushSQL, &booted, &f.snapshot, &end); err != nil {
 		return f, err

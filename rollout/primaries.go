@@ -29,6 +29,7 @@ func newPrimaries(all []Primary, lag time.Duration) *primaries {
 		p.running = inquiry[run]{ask: p.askRun, timeout: bound}
 		p.securing = inquiry[bool]{ask: p.askQuorum, timeout: quorumTimeout}
 		p.flushing = inquiry[flush]{ask: p.askFlush, timeout: quorumTimeout}
+		p.nudging = inquiry[bool]{ask: p.askNudge, timeout: bound}
 		p.recording = inquiry[token.Part]{ask: p.askRecord, timeout: quorumTimeout}
 		ps.shards = append(ps.shards, p)
 	}

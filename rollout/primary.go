@@ -52,6 +52,7 @@ type primary struct {
 	nodes     nodes
 	securing  inquiry[bool]
 	flushing  inquiry[flush]
+	nudging   inquiry[bool]
 	lastFlush atomic.Pointer[flush]
 	// split is as in token.Insides.
 	split func(keyspace.Shard) bool

@@ -31,7 +31,7 @@ const routesSQL = `SELECT buckets, freshet.owned_buckets()::text,
   (SELECT coalesce(json_agg(c ORDER BY bucket), '[]')::text FROM (SELECT bucket, epoch, owned, owned AND digest = epoch AS seized,
       CASE WHEN NOT owned OR digest & 4294967295 = epoch THEN (digest >> 32) & 4294967295 | 1 END AS rows
     FROM freshet.ownership LEFT JOIN freshet.released USING (bucket) WHERE epoch > 1) c),
-  (SELECT coalesce(json_agg(~bucket), '[]')::text FROM freshet.released WHERE bucket < 0)
+  (SELECT coalesce(json_agg(~bucket), '[]')::text FROM freshet.released WHERE bucket BETWEEN -buckets AND -1 AND digest IS NOT NULL)
 FROM freshet.shard`
 
 func noRoutes(shard int) routes {

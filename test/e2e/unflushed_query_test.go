@@ -1,9 +1,12 @@
 package e2e
 
 import (
+	"errors"
+	"syscall"
 	"testing"
 
 	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/rollout"
 )
 
@@ -30,4 +33,24 @@ func TestFreshetFollowsAQueryThatShowedAnUnflushedCommit(t *testing.T) {
 			check(t, complain(next.Rev >= first.Rev, "the query gave version %d, and then Freshet %d", first.Rev, next.Rev))
 		}
 	})
+}
+
+func TestAQueryDoesNotWaitForTheWALWriter(t *testing.T) {
+	t.Parallel()
+	a := withNoNode(t, solo)
+	s := a.shards[0]
+	a.write(s, 1)
+	s.exec("CREATE TABLE audit (n int)")
+	walWriter := pgtest.Value[int](t, s.Primary(), "SELECT pid FROM pg_stat_activity WHERE backend_type = 'walwriter'")
+	eventually(t, func() error { // It must hold no lock when it stops.
+		check(t, syscall.Kill(walWriter, syscall.SIGSTOP))
+		if pgtest.Value[bool](t, s.Primary(), "SELECT wait_event_type IS NOT DISTINCT FROM 'Activity' FROM pg_stat_activity WHERE backend_type = 'walwriter'") {
+			return nil
+		}
+		return errors.Join(errors.New("the WAL writer is at work"), syscall.Kill(walWriter, syscall.SIGCONT))
+	})
+	defer func() { check(t, syscall.Kill(walWriter, syscall.SIGCONT)) }()
+	_, err := pgtest.Connect(t, s.Primary().DSN).Exec(t.Context(), "BEGIN; INSERT INTO audit VALUES (1)")
+	check(t, err)
+	a.gets(s, "1", "")
 }
