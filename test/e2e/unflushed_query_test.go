@@ -40,7 +40,8 @@ func TestAQueryDoesNotWaitForTheWALWriter(t *testing.T) {
 	a := withNoNode(t, solo)
 	s := a.shards[0]
 	a.write(s, 1)
-	s.exec("CREATE TABLE audit (n int)")
+	s.exec("ALTER SYSTEM SET autovacuum = off") // Its commits would flush.
+	s.exec("CREATE TABLE audit (n int); SELECT pg_reload_conf()")
 	walWriter := pgtest.Value[int](t, s.Primary(), "SELECT pid FROM pg_stat_activity WHERE backend_type = 'walwriter'")
 	eventually(t, func() error { // It must hold no lock when it stops.
 		check(t, syscall.Kill(walWriter, syscall.SIGSTOP))
