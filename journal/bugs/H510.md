@@ -1,4 +1,4 @@
-# H510: No `LOST` for a database that was replaced while no node ran (open for a new server with no etcd)
+# H510: No `LOST` for a database that was replaced while no node ran (open for a new server or name with no etcd)
 
 ## Found by
 An independent tester (a model), on real processes.
@@ -16,13 +16,14 @@ The set-up lists them there, since a role outlasts its databases and travels wit
 A first fix counted an account only on the same servers, to spare [UC3](UC3.md)'s false alarm. That kept a silent loss, and is gone. The wider rule also reports a dump that is restored between two set-ups of one database, which was silent even under running nodes.
 
 ## Still open
-A node with no etcd starts on a server that has nothing of the old one, or whose set-up may not comment on the role. It gets a token with an unknown badge. Either the token's database was replaced by this one, or it is a second store that the session also uses.
+A node with no etcd starts on a server that has nothing of the old one, or whose set-up may not comment on the role, or on a database with another name (W607). It gets a token with an unknown badge. Either the token's database was replaced by this one, or it is a second store that the session also uses.
 The file, the server and the token are the same in both. An error for both would fail every session that spans two stores on such nodes, which the manual promises to serve. These were weighed, and not built:
 
 | Design | Against it |
 | --- | --- |
 | A badge that is a digest of the `url` | Two stores can have one `url`, and a rebuilt shard needs a new badge. |
 | An error until the operator declares a second store | It breaks programs that follow def741c's manual. |
+| Counting every listed badge whose database is gone | Any second store with copied roles would get [W603](W603.md)'s alarm, and the old database may be kept. |
 | A file on the node's disk | A container has none that lasts. |
 
 ## Cost
