@@ -27,6 +27,8 @@ type Record struct {
 	// Successors lists the members that were seen as standbys for as long as the named primary was seen to commit. Any other
 	// may have been split off, so its promotion counts only while it is new.
 	Successors []string `json:"successors,omitempty"`
+	// Struck lists those that have ceased to be successors while the record is doubted. A lost record may have named one.
+	Struck []string `json:"struck,omitempty"`
 	// LastSeen is set if the named primary has not been heard for over 2 s after it. Any promotion since then is a failover.
 	LastSeen Sighting `json:"last_seen,omitzero"`
 	// Ordered says that the operator has named the server, and no keeper has heard from it since. History is still the former primary's.
@@ -84,7 +86,7 @@ func (r Record) Equal(other Record) bool {
 		slices.EqualFunc(r.PassedOver, other.PassedOver, Primary.Equal) && slices.Equal(r.Deposed, other.Deposed)
 	sameStanding := r.Count == other.Count && r.Ordered == other.Ordered && r.Doubted == other.Doubted && r.Contested == other.Contested && r.Seal == other.Seal
 	sameRivals := slices.Equal(r.Rivals, other.Rivals) && slices.Equal(r.Usurpers, other.Usurpers)
-	sameSuccessors := slices.Equal(r.Successors, other.Successors) && r.LastSeen.equal(other.LastSeen)
+	sameSuccessors := slices.Equal(r.Successors, other.Successors) && slices.Equal(r.Struck, other.Struck) && r.LastSeen.equal(other.LastSeen)
 	return sameNaming && sameStanding && sameRivals && r.sameSeals(other) && sameSuccessors
 }
 
@@ -120,7 +122,7 @@ func (r Record) Name(server string, history wal.History) Record {
 	former := Primary{cmp.Or(r.Former, r.Server), r.History}
 	r.Server, r.Former, r.History, r.Ordered, r.Doubted, r.Contested = server, "", history, false, false, false
 	r.PassedOver = slices.DeleteFunc(slices.Clone(r.PassedOver), func(p Primary) bool { return !r.competes(p) })
-	r.LastSeen = Sighting{}
+	r.LastSeen, r.Struck = Sighting{}, nil
 	deposed := r.Deposed
 	if history.Descends(former.History) && !slices.Contains(deposed, former.Server) {
 		deposed = append(slices.Clone(deposed[max(0, len(deposed)+1-mostPassedOver):]), former.Server)

@@ -17,6 +17,8 @@ This was first put down to the assumption that with no trusted record, the confi
 
 ### Fix
 A doubted record gives no proof, and is not believed again, while one of its successors has left the list and the server that it names has not. `freshet promoted`, a new promotion, or listing that server again ends it.
+An independent tester (a model) broke the first version (W606): a successor that was silent for 2 s was struck off, and could then leave the list unnoticed. The record now lists those as `struck` while it is doubted.
+To keep them as successors would have let a side copy pass for a failover.
 A marked member's later timeline was the other evidence. It was not used, since that member need not answer.
 
 A snapshot from before C was listed has no such trace, and looks like any restart of etcd and all nodes. def741c's assumption about a restored etcd covers that, unchanged.
@@ -25,4 +27,4 @@ A snapshot from before C was listed has no such trace, and looks like any restar
 An operator who removes a replica while etcd and all nodes are down must run `freshet promoted`. Marking it out needs no more than before.
 
 ### Test
-`TestAPrimaryThatLeavesTheListWhileEtcdIsRestoredLeavesNoStaleRow` failed before.
+`TestAPrimaryThatLeavesTheListWhileEtcdIsRestoredLeavesNoStaleRow` failed before, and `TestAPrimaryThatLeavesTheListWhileTheRecordIsDoubtedLeavesNoStaleRow` with the first version.

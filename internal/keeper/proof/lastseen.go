@@ -27,6 +27,11 @@ func (n namer) strikeOff(next protocol.Record, named int) protocol.Record {
 	} else if primary.Sent.Sub(n.Leadership.record.seenAt) > failoverOverlap {
 		next.LastSeen = protocol.Sighting{}
 	}
+	for _, server := range next.Successors {
+		if next.Doubted && struck(server) && !slices.Contains(next.Struck, server) {
+			next.Struck = append(slices.Clone(next.Struck), server)
+		}
+	}
 	next.Successors = kept
 	return next
 }

@@ -123,8 +123,6 @@ func (n namer) successors(named int) []string {
 			if n.shard.Members[i].Out {
 				wroteAt = r.wroteAfter // It takes the operator to bring this one back, so a mere doubt does not count.
 			}
-		} else if r.Doubted {
-			return false // See vanished.
 		}
 		// The other keeper may have seen it when this version was written.
 		missed := n.members[named].Sent.Sub(max(standbyAt, r.seenAt)) > failoverOverlap

@@ -234,8 +234,10 @@ func (l *Leadership) vanished() string {
 	if !r.Doubted || r.Ordered || l.shard.Patroni != nil || l.listed(r.Server) < 0 {
 		return ""
 	}
-	if i := slices.IndexFunc(r.Successors, func(server string) bool { return l.listed(server) < 0 }); i >= 0 {
-		return r.Successors[i]
+	for _, server := range slices.Concat(r.Successors, r.Struck) {
+		if l.listed(server) < 0 {
+			return server
+		}
 	}
 	return ""
 }
