@@ -50,15 +50,14 @@ func TestEtcdHoldsNoPasswordAndEveryRecordHasAFormat(t *testing.T) {
 	must(t, w.join("a").MarkOut(t.Context(), 0, "s0m1", true))
 	reply, err := w.client.Get(t.Context(), "/", clientv3.WithPrefix())
 	must(t, err)
+	// Some expire by themselves, so every revision counts.
 	records := map[string]*mvccpb.KeyValue{}
-	for _, kv := range reply.Kvs {
-		records[string(kv.Key)] = kv
-	}
-	// This one came with the first Spec, and expires by itself.
-	reply, err = w.client.Get(t.Context(), "/freshet/"+youngKey, clientv3.WithRev(records["/freshet/"+specKey].CreateRevision))
-	must(t, err)
-	for _, kv := range reply.Kvs {
-		records[string(kv.Key)] = kv
+	for revision := range reply.Header.Revision {
+		then, err := w.client.Get(t.Context(), "/", clientv3.WithPrefix(), clientv3.WithRev(revision+1))
+		must(t, err)
+		for _, kv := range then.Kvs {
+			records[string(kv.Key)] = kv
+		}
 	}
 	if len(records) != 11 {
 		t.Errorf("%d records, want one of each kind", len(records))

@@ -1,13 +1,14 @@
-# young-count: A test counted a record that expires
+# young-count: A test counted records that can expire
 
 ## Found by
 CI, on a machine with eight times more work than cores.
 
 ## How it showed
-`TestEtcdHoldsNoPasswordAndEveryRecordHasAFormat` took 9 s, and found 10 records of 11.
+`TestEtcdHoldsNoPasswordAndEveryRecordHasAFormat` took 9 s in place of 0.3, and found 10 records of 11.
 
 ## Cause
-One of them, `young`, expires after a cluster's first seconds.
+Two have leases. Probably the node's own ran out while it had no CPU; the test did not say which was missing, and it has not recurred.
+The first guess, `young`, was wrong: that lasts a minute.
 
 ## Fix
-The test reads that one at the revision that made it. It passes both before and after the record has expired.
+The test counts the records of every revision so far, so one that has expired still counts and is checked.
