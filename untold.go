@@ -27,7 +27,8 @@ type reportSet struct {
 
 // repeats notes a report, and says whether it had been made before its request began.
 func (rs *reportSet) repeats(r *http.Request, began time.Time, lost []string) bool {
-	browser, _ := browserOf(r)
+	// Any other cookie may change from one request to the next. To take two callers for one only changes a status.
+	var browser string
 	if cookie, err := r.Cookie(browserCookie); err == nil {
 		browser = cookie.Value
 	}

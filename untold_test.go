@@ -1,9 +1,11 @@
 package freshet_test
 
 import (
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -32,6 +34,23 @@ func TestALossEndsThoughAProxyReplacesServerErrors(t *testing.T) {
 		}
 		if !slices.Equal(got, []int{http.StatusInternalServerError, http.StatusConflict, http.StatusOK}) {
 			t.Errorf("its pages had the statuses %v", got)
+		}
+	}
+}
+
+func TestAScriptsLossEndsThoughItsPagesCookiesChange(t *testing.T) {
+	page := new(freshet.Client).Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		session := token.InsidesFrom(r.Context()).Session
+		session.Forget(session.Begin(), nil)
+		http.Error(w, "lost", http.StatusInternalServerError)
+	}))
+	held := positions(writtenLog, 0, 1, rand.IntN(1<<40))
+	for click, want := range []int{http.StatusInternalServerError, http.StatusConflict} {
+		request, response := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
+		request.Header.Set(freshet.TokenHeader, held)
+		request.AddCookie(&http.Cookie{Name: "clicks", Value: strconv.Itoa(click)})
+		if page.ServeHTTP(response, request); response.Code != want {
+			t.Errorf("page %d has status %d", click, response.Code)
 		}
 	}
 }

@@ -51,21 +51,23 @@ func (p *primary) askFlush(ctx context.Context) (f flush, _ error) {
 
 // awaitFlush returns an answer of the primary, with a flushed position that is past every commit which it showed then.
 func (p *primary) awaitFlush(ctx context.Context, r run) (run, error) {
+	if origin.PrimaryUpper(r.end.LSN) <= r.flushed {
+		return r, nil
+	}
 	// A long statement logs all the time, but shows nothing new.
-	last := p.lastFlush.Load()
-	if origin.PrimaryUpper(r.end.LSN) <= r.flushed || last != nil && last.incarnation == r.incarnation && last.snapshot == r.snapshot {
-		return r, nil
+	f := p.lastFlush.Load()
+	if f == nil || f.incarnation != r.incarnation || f.snapshot != r.snapshot {
+		next, err := p.flushing.since(ctx, r.at)
+		switch f = &next; {
+		case notSetUp(err): // That of format 2 cannot wait.
+			return r, nil
+		case err == nil && f.incarnation != r.incarnation:
+			err = errRestarted
+		}
+		if err != nil {
+			return r, fmt.Errorf("wait for the primary of shard %d to flush what a query may have shown: %w", p.shard, err)
+		}
 	}
-	f, err := p.flushing.since(ctx, r.at)
-	switch {
-	case notSetUp(err): // That of format 2 cannot wait.
-		return r, nil
-	case err == nil && f.incarnation != r.incarnation:
-		err = errRestarted
-	}
-	if err != nil {
-		return r, fmt.Errorf("wait for the primary of shard %d to flush what a query may have shown: %w", p.shard, err)
-	}
-	r.flushed, r.end.LSN, r.at = f.end, max(r.end.LSN, f.end), time.Now()
+	r.flushed, r.end.LSN, r.at = max(r.flushed, f.end), max(r.end.LSN, f.end), time.Now()
 	return r, nil
 }

@@ -14,9 +14,11 @@ The example answers 409. If a handler answers with 500 or more, and the same cal
 
 To take the loss for reported would hide it from a user whose first response never came. To change the first status too would surprise programs that look for their own.
 
+A script's caller was at first known by all its cookies, so one that changed with each click kept the error (Y605, an independent tester, a model). It is now known by the loss alone.
+
 ## Cost
 Such a user can see the proxy's page once for each process. A process remembers up to 16,384 reports. A proxy that also replaces 409 still drops them all.
 
 ## Test
-`TestALossEndsThoughAProxyReplacesServerErrors`, and `TestALostWriteIsNoServerError` in examples/trips.
+`TestALossEndsThoughAProxyReplacesServerErrors`, `TestAScriptsLossEndsThoughItsPagesCookiesChange`, and `TestALostWriteIsNoServerError` in examples/trips.
 The first replaces an expected failure, which asked for the loss to leave a browser that had been sent nothing.

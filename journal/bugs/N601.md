@@ -15,9 +15,11 @@ If the primary has log that is not flushed, a query's answer waits for `freshet.
 PostgreSQL 16 cannot flush on demand, and without a superuser's set-up nothing woke its WAL writer. Beside any open write, 2 of 5 queries with no node were then refused (Y603, found by an independent tester, a model).
 So after 20 ms a second connection commits an empty transaction there. To stop waiting after three rounds of the WAL writer would have trusted it never to stall.
 
+At first, a query that needed no wait of its own kept the position from before another's had ended. So 4 sessions missed a loss (Y604, the same tester). It now takes that wait's.
+
 ## Cost
 On a busy primary, a session's query takes another round trip and waits for the next flush. On a quiet PostgreSQL 16 that takes 20 ms and a transaction id, or with no second connection the WAL writer's next round.
 After 2 s the answer needs a node with the same row. The set-up of format 2 has no such function, and keeps the bug.
 
 ## Test
-`TestFreshetFollowsAQueryThatShowedAnUnflushedCommit`, and on PostgreSQL 16 `TestAQueryDoesNotWaitForTheWALWriter`.
+`TestFreshetFollowsAQueryThatShowedAnUnflushedCommit`, `TestAWitnessCoversAFlushThatEndedAfterThePrimaryAnswered`, and on PostgreSQL 16 `TestAQueryDoesNotWaitForTheWALWriter`.
