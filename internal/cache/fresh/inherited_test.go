@@ -44,3 +44,12 @@ func TestATokenThatIsOlderThanTheNotesOutlastsRestarts(t *testing.T) {
 	}
 	knownbug.Expect(t, "old-token", broken)
 }
+
+func TestAReadFromBeforeARestoredBaseBackupIsKept(t *testing.T) {
+	v := viewAfter(writes(1, 100, 900), watches, writes(2, 500, 600), heeds(origin.Note{Booted: 1, Began: 100}, origin.Note{Booted: 2, Began: 500, Recovered: true, Backup: 7}))
+	var broken error
+	if got, _ := v.judge(&token.Part{Incarnation: token.IncarnationOf(1), Position: wal.Position{Timeline: 1, LSN: 400}}, arrival); got == lost {
+		broken = errors.New("a row that the backup has is lost")
+	}
+	knownbug.Expect(t, "W608", broken)
+}
