@@ -42,7 +42,7 @@ func (ps *primaries) standing(ctx context.Context, part token.Part, key string, 
 	case part.Shard != owner.routes.shard:
 	case owner.disowns(part):
 		return ofStranger(claim)
-	case owner.keeps(part) && !ps.seizedSince(ctx, part, claim):
+	case owner.keeps(part) && !ps.seizedSince(ctx, part, key, owner):
 		return vouched
 	default:
 		return doubted
@@ -58,11 +58,13 @@ func (ps *primaries) standing(ctx context.Context, part token.Part, key string, 
 	return present.handedOver(part, key, claim)
 }
 
-// seizedSince reports whether a bucket has come to a part's shard since the part, and has ever been seized. It may have left with the part's write, and come back without.
-func (ps *primaries) seizedSince(ctx context.Context, part token.Part, claim origin.Claim) bool {
+// seizedSince reports whether a key's bucket has come to a part's shard since the part, and may ever have been seized. It may have left with the part's write, and come back without.
+func (ps *primaries) seizedSince(ctx context.Context, part token.Part, key string, owner run) bool {
+	claim := owner.routes.place(key).claim
 	return claim.Epoch > part.Epoch && slices.ContainsFunc(ps.shards, func(p *primary) bool {
 		known, err := p.runs.last(), error(nil)
-		if known.routes.tables == nil {
+		// Only a word from after the owner's can rule that out.
+		if p.shard != int(owner.routes.shard) && known.at.Before(owner.routes.at) {
 			known, err = p.present(ctx)
 		}
 		return err != nil || slices.Contains(known.routes.seized, claim.Bucket)
@@ -149,7 +151,7 @@ func (s *session) decide(ctx context.Context, key string, parts []token.Part, wo
 		return nil
 	case s.givesUp(err, present):
 		kept = slices.DeleteFunc(slices.Clone(parts), func(part token.Part) bool {
-			return part.Shard != present.routes.shard || !present.keeps(part) || s.primaries.seizedSince(ctx, part, present.routes.place(key).claim)
+			return part.Shard != present.routes.shard || !present.keeps(part) || s.primaries.seizedSince(ctx, part, key, present)
 		})
 		return s.report(fmt.Errorf("rollout: %w: %w", freshet.ErrWriteLost, errDoubted), parts, kept)
 	}

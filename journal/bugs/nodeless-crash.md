@@ -12,7 +12,7 @@ A query's position had no record, so the crash looked like [that of a restored c
 ## Fix
 While a process reaches no node, its queries wait for a call of `freshet.token`, whose record covers them. They share one call in 10 ms, and go on without it if it fails or takes over 250 ms.
 
-A position with no record is [U302](U302.md)'s, as one from while nodes ran, or of a role that may not write.
+A position with no record is [U302](U302.md)'s, as one from while nodes ran, or of a role that may not write, or has too weak a `synchronous_commit`.
 
 To skip the record when only another record has been logged since was rejected. Their sizes do not tell a record's commit from another's.
 

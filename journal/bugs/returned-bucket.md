@@ -14,8 +14,10 @@ It does not if it took the key's bucket after that part, and some shard has ever
 
 **A wrong guess** (Y601, found by an independent tester, a model): more than two epochs since the part seemed to mean more than one move. But a take follows the giver's epoch, which may be far ahead, so one clean move gave `ErrWriteLost`.
 
+The next version believed what a silent shard had said before its seizure (Y606, the same tester). Each is now asked again.
+
 ## Cost
-At a share of 0 with no node, a bucket that was ever seized gives `ErrWriteLost` once to a session with an earlier part of its new shard. If the seizing shard has been removed, only nodes can know.
+At a share of 0 with no node, a bucket that was ever seized gives `ErrWriteLost` once to a session with an earlier part of its new shard. So does any moved bucket while another shard is silent. If the seizing shard has been removed, only nodes can know.
 
 ## Test
-`TestWithNoNodeASeizureIsReportedAfterItsBucketHasReturned` and `TestWithNoNodeMovesFromALaterEpochAreNoLoss`.
+`TestWithNoNodeASeizureIsReportedAfterItsBucketHasReturned`, `TestWithNoNodeASilentShardsOldWordHidesNoSeizure` and `TestWithNoNodeMovesFromALaterEpochAreNoLoss`.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -43,11 +44,7 @@ func TestWithNoNodeASeizureIsReportedAfterItsBucketHasReturned(t *testing.T) {
 	a := withNoNode(t, layout{shards: 2, settings: fourBuckets})
 	away, home := a.shards[0], a.shards[1]
 	sessions := a.sessions(home, 2)
-	home.release("{1}")
-	away.asMover("INSERT INTO trips VALUES (1, 1)")
-	away.exec("SELECT freshet.seize('{1}', 2)")
-	home.asMover("UPDATE trips SET rev = 1 WHERE id = 1")
-	home.exec(away.release("{1}"))
+	seizeAndReturn(home, away)
 	a.gets(home, "lost 1 1", sessions...)
 	a.gets(home, "3 3", a.sessions(home, 3)...)
 }
@@ -63,4 +60,36 @@ func TestWithNoNodeMovesFromALaterEpochAreNoLoss(t *testing.T) {
 	successor.asMover("INSERT INTO trips VALUES (1, 2)")
 	successor.exec(former.release("{1}"))
 	a.gets(successor, "2 2", append(sessions, earlier)...)
+}
+
+func TestWithNoNodeASilentShardsOldWordHidesNoSeizure(t *testing.T) {
+	t.Parallel()
+	a := withNoNode(t, layout{shards: 2, settings: fourBuckets})
+	away, home := a.shards[0], a.shards[1]
+	app := applicationOn(t, home.Primary())
+	reads, err := rollout.New(a.gone, rollout.Options{Primaries: []rollout.Primary{rollout.On(applicationOn(t, away.Primary()).QueryRow), rollout.On(app.QueryRow)}})
+	check(t, err)
+	session, err := a.gone.ResumeSession(a.write(home, 2))
+	check(t, err)
+	read := func() (outcome error) {
+		eventually(t, func() error {
+			_, outcome = rollout.Get(freshet.WithSession(t.Context(), session), reads, "trips:1", app.row("SELECT 0::bigint, id, rev, true FROM trips WHERE id = 1"))
+			return complain(!errors.Is(outcome, freshet.ErrRefused), "%v", outcome)
+		})
+		return outcome
+	}
+	check(t, read())
+	seizeAndReturn(home, away)
+	away.Primary().Kill()
+	err = read()
+	check(t, complain(errors.Is(err, freshet.ErrWriteLost), "got %v", err))
+}
+
+// seizeAndReturn leaves trip 1 at home, as version 1.
+func seizeAndReturn(home, away *shard) {
+	home.release("{1}")
+	away.asMover("INSERT INTO trips VALUES (1, 1)")
+	away.exec("SELECT freshet.seize('{1}', 2)")
+	home.asMover("UPDATE trips SET rev = 1 WHERE id = 1")
+	home.exec(away.release("{1}"))
 }
