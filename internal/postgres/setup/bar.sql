@@ -25,12 +25,12 @@ BEGIN
 END
 $$;
 
--- The bar's function, which has its writer's rights. A latch has only a cached table's name for an argument, and looks up the rest.
+-- The bar's function, which has its writer's rights. A latch's arguments are only its cached table's name and oid, and it looks up the rest.
 CREATE OR REPLACE FUNCTION freshet.refuse_moved() RETURNS trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   bucket_sql text     := TG_ARGV[0];
-  buckets    integer  := TG_ARGV[1];
+  buckets    integer  := CASE WHEN TG_NARGS > 2 THEN TG_ARGV[1] END;
   route      name     := TG_ARGV[2];
   barred     oid      := TG_ARGV[3];
   number     smallint := TG_ARGV[4];
@@ -41,7 +41,9 @@ BEGIN
     RETURN NULL; -- This is a side copy.
   ELSIF freshet.is_mover() OR length(freshet.open_buckets()) <> buckets THEN
     RETURN NULL; -- Buckets are split only between moves.
-  ELSIF TG_NARGS = 1 THEN
+  ELSIF TG_NARGS <= 2 AND pg_partition_root(TG_RELID)::oid = ANY (freshet.cached_relations()) THEN
+    RETURN NULL; -- The latch has come by a dump, and the table's own triggers are there.
+  ELSIF TG_NARGS <= 2 THEN
     SELECT terms.* INTO bucket_sql, route, barred, number FROM freshet.bar_terms(TG_ARGV[0]) terms WHERE freshet.needs_bar(TG_ARGV[0]);
     IF bucket_sql IS NULL OR route IS NULL THEN
       RETURN NULL;
@@ -88,7 +90,7 @@ $$;
 
 CREATE OR REPLACE FUNCTION freshet.bars(parts oid[]) RETURNS TABLE (part regclass, bar name)
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-  SELECT tgrelid, tgname FROM unnest(parts) given JOIN pg_trigger ON tgrelid = given WHERE tgfoid = 'freshet.refuse_moved'::regproc AND tgparentid = 0 AND tgnargs > 1
+  SELECT tgrelid, tgname FROM unnest(parts) given JOIN pg_trigger ON tgrelid = given WHERE tgfoid = 'freshet.refuse_moved'::regproc AND tgparentid = 0 AND tgnargs > 2
 $$;
 
 CREATE OR REPLACE FUNCTION freshet.barred() RETURNS SETOF oid
@@ -141,22 +143,24 @@ BEGIN
 END
 $$;
 
--- With no event trigger, nothing runs when a partition is detached. So each has a latch beforehand: a bar that sleeps while it is attached.
+-- With no event trigger, nothing runs when a partition is detached. So each has a latch beforehand: a bar that sleeps while it is part of its table.
 CREATE OR REPLACE FUNCTION freshet.is_latch(t pg_trigger) RETURNS boolean LANGUAGE sql STABLE
-  RETURN t.tgfoid = 'freshet.refuse_moved'::regproc AND t.tgnargs = 1 AND t.tgparentid = 0;
+  RETURN t.tgfoid = 'freshet.refuse_moved'::regproc AND t.tgnargs <= 2 AND t.tgparentid = 0;
 
 -- The partitions among some parts whose latch is missing, stale or not always enabled, with the name that it has or is to have.
 CREATE OR REPLACE FUNCTION freshet.unlatched(prefix text, parts oid[]) RETURNS TABLE (part regclass, latch name)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
   RETURN QUERY SELECT given::regclass, coalesce(tgname, concat('freshet_latch_', given)) FROM unnest(parts) given
-    LEFT JOIN LATERAL (SELECT tgname, tgenabled = 'A' AND tgargs = convert_to(prefix, getdatabaseencoding()) || decode('00', 'hex') AS sound
+    LEFT JOIN LATERAL (SELECT tgname, tgenabled = 'A' AND tgargs = convert_to(prefix, getdatabaseencoding()) || decode('00', 'hex')
+        || convert_to(pg_partition_root(given)::oid::text, 'UTF8') || decode('00', 'hex') AS sound
       FROM pg_trigger t WHERE tgrelid = given AND freshet.is_latch(t) ORDER BY 2 DESC LIMIT 1) own ON true
   WHERE NOT freshet.follows_ddl() AND sound IS NOT TRUE AND (SELECT relispartition AND relkind <> 'f' FROM pg_class WHERE oid = given);
 END
 $$;
 
--- PostgreSQL works out the condition once for each statement, from the catalog as it is then.
+-- PostgreSQL works out the condition once for each statement, from the catalog as it is then. The table is given as a number,
+-- since a detached partition must not depend on it. So after a dump the latch is awake, which costs only time, until this renews it.
 CREATE OR REPLACE FUNCTION freshet.latch(prefix text, parts oid[]) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -164,7 +168,7 @@ DECLARE
 BEGIN
   FOR t IN SELECT * FROM freshet.unlatched(prefix, parts) LOOP
     EXECUTE format('CREATE OR REPLACE TRIGGER %I AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW
-      WHEN (coalesce(pg_partition_root(%2$L::regclass) = %2$L::regclass, true)) EXECUTE FUNCTION freshet.refuse_moved(%3$L)', t.latch, t.part, prefix);
+      WHEN (pg_partition_root(%2$L::regclass)::oid IS DISTINCT FROM %4$L::oid) EXECUTE FUNCTION freshet.refuse_moved(%3$L, %4$L)', t.latch, t.part, prefix, pg_partition_root(t.part)::oid);
     BEGIN
       EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', t.part, t.latch);
     EXCEPTION WHEN object_in_use THEN

@@ -47,3 +47,21 @@ func TestAnOwnersPartitionsAreLatchedAtEveryLevelAndThroughASplit(t *testing.T) 
 	pgtest.Exec(t, m, "CALL freshet.drop_triggers()")
 	expect(t, m, countLatches, "0")
 }
+
+func TestALatchWakesUnderAnotherParent(t *testing.T) {
+	t.Parallel()
+	m := startWithSchema(t, specOf(2), partitioned+"; CREATE TABLE archive (LIKE trips) PARTITION BY RANGE (id)")
+	release(t, m, "{0}")
+	pgtest.Exec(t, m, dropEventTriggers+"; SELECT freshet.publish(); ALTER TABLE trips DETACH PARTITION early; ALTER TABLE archive ATTACH PARTITION early DEFAULT")
+	expectError(t, m, "INSERT INTO archive VALUES (0)", "FR003")
+	pgtest.Exec(t, m, "INSERT INTO archive VALUES (2); DROP TABLE trips")
+}
+
+func TestALatchStopsNoWriteOnACopyWithoutGrants(t *testing.T) {
+	t.Parallel()
+	m, side := startWithSchema(t, specOf(2), partitioned), pgtest.Start(t, pgtest.Options{}).Primary()
+	pgtest.Exec(t, m, dropEventTriggers+"; SELECT freshet.publish()")
+	pgtest.Exec(t, side, "CREATE TABLE shifts_the_oids ()")
+	restore(t, side, dump(t, m, "--no-privileges"))
+	pgtest.Exec(t, side, "CREATE ROLE app; GRANT ALL ON trips TO app; GRANT USAGE ON SCHEMA freshet TO PUBLIC; SET ROLE app; INSERT INTO trips VALUES (0)")
+}

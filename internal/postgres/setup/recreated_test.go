@@ -79,6 +79,7 @@ func TestThePartitionThatADumpPutsInThePlaceOfARenamedOneIsRestored(t *testing.T
 func TestADumpThatMakesNoTableIsNoRestore(t *testing.T) {
 	t.Parallel()
 	m := startWithSchema(t, specOf(2), partitioned)
+	pgtest.Exec(t, m, "DROP TABLE early; CREATE TABLE early PARTITION OF trips DEFAULT")
 	replay(t, m, dump(t, m, "--table-and-children=trips", "--schema-only"))
 	expect(t, m, isRestored, "false")
 }

@@ -22,7 +22,7 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.runs_a_dump() RETURNS boolean LANGUAGE sql STABLE
   RETURN (current_setting('check_function_bodies'), current_setting('row_security')) = ('off', 'off');
 
--- The names under which a dump would be restoring: of partitions that were dropped, and of what was attached or replaced under a dump's settings.
+-- What a dump would be restoring: the name of each partition that was dropped, and the oid of what was attached or replaced under a dump's settings.
 -- Being unlogged, it is unknown to subscribers. After a crash, the birthmarks remain.
 CREATE UNLOGGED TABLE IF NOT EXISTS freshet.restorable (
   name text COLLATE "C" PRIMARY KEY,
@@ -60,29 +60,29 @@ BEGIN
     aside := freshet.set_aside()->made::text;
     PERFORM set_config('freshet.names_set_aside', (freshet.set_aside() - made::text)::text, false);
     IF pg_table_is_visible((aside->>0)::oid) IS NOT NULL AND (aside->>1 = pg_current_xact_id()::text OR NOT freshet.runs_a_dump()) THEN
-      INSERT INTO freshet.restorable SELECT made WHERE freshet.runs_a_dump() ON CONFLICT DO NOTHING;
+      INSERT INTO freshet.restorable SELECT made::oid WHERE freshet.runs_a_dump() ON CONFLICT DO NOTHING;
     ELSIF EXISTS (SELECT FROM freshet.keys k, freshet.shard, unnest(prefixes) mark WHERE relation = made AND mark ^@ (k.prefix || ':@')) THEN -- The set-up found a table of that name.
       PERFORM freshet.await_admission(), freshet.note_restore();
     END IF;
   -- A dump attaches a partition only after it has made it, if at all.
   ELSIF freshet.runs_a_dump() AND EXISTS (SELECT FROM pg_class new, pg_class cached WHERE new.oid = made AND NOT new.relispartition
       AND cached.oid = ANY (freshet.cached_relations()) AND pg_has_role(new.relowner, cached.relowner, 'MEMBER')) THEN
-    PERFORM freshet.restore_name(made);
+    PERFORM freshet.restore_name(made::text);
   END IF;
 END
 $$;
 
-CREATE OR REPLACE FUNCTION freshet.restore_name(part regclass) RETURNS void
+CREATE OR REPLACE FUNCTION freshet.restore_name(given text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
 BEGIN
-  DELETE FROM freshet.restorable WHERE name = part::text;
+  DELETE FROM freshet.restorable WHERE name = given;
   IF FOUND THEN
     PERFORM freshet.await_admission(), freshet.note_restore();
   END IF;
 END
 $$;
 
-DROP FUNCTION IF EXISTS freshet.follow_restore(text, oid[]), freshet.restore_partition;
+DROP FUNCTION IF EXISTS freshet.follow_restore(text, oid[]), freshet.restore_partition, freshet.restore_name(regclass);
 
 -- Looks for a restore in the present command. What has a predecessor that was not seen to go shows by the trigger that its dump brings.
 CREATE OR REPLACE FUNCTION freshet.follow_restore(tag text) RETURNS void
@@ -97,10 +97,10 @@ BEGIN
   IF NOT freshet.runs_a_dump() THEN
     RETURN;
   ELSIF tag = 'CREATE TRIGGER' THEN
-    PERFORM freshet.restore_name(tgrelid) FROM pg_event_trigger_ddl_commands() JOIN pg_trigger t ON (t.tableoid, t.oid) = (classid, objid)
+    PERFORM freshet.restore_name(tgrelid::text) FROM pg_event_trigger_ddl_commands() JOIN pg_trigger t ON (t.tableoid, t.oid) = (classid, objid)
     WHERE tgname = 'freshet_truncate' AND coalesce(pg_partition_root(tgrelid)::oid, tgrelid) = ANY (freshet.cached_relations());
   ELSIF tag = 'ALTER TABLE' AND EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE pg_partition_root(objid) = ANY (freshet.cached_relations())) THEN
-    INSERT INTO freshet.restorable SELECT inhrelid::regclass FROM pg_event_trigger_ddl_commands() JOIN pg_inherits i ON inhparent = objid
+    INSERT INTO freshet.restorable SELECT inhrelid FROM pg_event_trigger_ddl_commands() JOIN pg_inherits i ON inhparent = objid
     WHERE CASE WHEN age(i.xmin) <= 0 THEN freshet.is_own(i.xmin) END ON CONFLICT DO NOTHING;
   END IF;
 END
