@@ -33,4 +33,4 @@ A needless alarm after an archived partition's dump is loaded. A comment on each
 
 ## Test
 `TestADumpOfOnePartitionIsReported` and `TestADumpOfOneTableOrPartitionIsReportedWithNoEventTrigger` fail without their fixes. `TestNeitherAMigrationNorAWholeDumpPassesForAPartitionsRestore` has what must give no alarm.
-`TestASessionThatReadsDuringAPartitionsRestoreIsToldWithNoEventTrigger` is expected to fail.
+`TestASessionThatReadsDuringAPartitionsRestoreIsToldWithNoEventTrigger` and `TestARenamedPartitionsRestoreIsNotedWithNoTriggersOrComments` are expected to fail.

@@ -1,6 +1,8 @@
 package setup_test
 
 import (
+	"cmp"
+	"errors"
 	"os"
 	"regexp"
 	"strings"
@@ -10,6 +12,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/setup"
 )
 
@@ -28,4 +31,31 @@ func TestADumpOfAnEarlierFormatIsRestoredOverItsUpgrade(t *testing.T) {
 		t.Fatal(err)
 	}
 	knownbug.Expect(t, "U306", err)
+}
+
+func TestAPartitionIsMadeUnfitBesideItsTablesMigration(t *testing.T) {
+	t.Parallel()
+	m := startPartitioned(t)
+	gate := pgtest.Connect(t, m.DSN)
+	run(t, gate, "BEGIN; LOCK early")
+	first, second := queue(t, m, 1, "ALTER TABLE early REPLICA IDENTITY NOTHING"), queue(t, m, 2, "ALTER TABLE trips ADD note text")
+	run(t, gate, "COMMIT")
+	err := cmp.Or(<-first, <-second)
+	if err != nil && postgres.SQLState(err) != "40P01" {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "V507", err)
+}
+
+func TestARenamedPartitionsRestoreIsNotedWithNoTriggersOrComments(t *testing.T) {
+	t.Parallel()
+	m := startWithSchema(t, noTriggers(), partitioned)
+	script := dump(t, m, "--table=early", "--no-comments")
+	pgtest.Exec(t, m, "ALTER TABLE trips DETACH PARTITION early; ALTER TABLE early RENAME TO former")
+	replay(t, m, script)
+	var missed error
+	if !pgtest.Value[bool](t, m, "SELECT "+isRestored) {
+		missed = errors.New("no token is lost")
+	}
+	knownbug.Expect(t, "V406", missed)
 }
