@@ -14,3 +14,5 @@ That rule was undone, which opened [TY1](TY1.md). Two narrower ones left [H510](
 
 ## Test
 `TestAStoreThatTheShardsURLOnceLedToIsAnotherStore` is expected to fail until the accounts are deleted, and must pass then.
+
+It once failed under `-race`: the second server ended a transaction before it was named, and was refused as a rival. The test sends none then, so that was presumably autovacuum, as in [housekeeping](housekeeping.md). The test now turns it off.

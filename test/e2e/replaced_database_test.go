@@ -61,6 +61,7 @@ func TestAStoreThatTheShardsURLOnceLedToIsAnotherStore(t *testing.T) {
 	t.Parallel()
 	c, former := prepare(t, solo), prepare(t, solo)
 	own := c.shards[0]
+	own.set(own.Primary(), "autovacuum", "off") // Until it is named, its ANALYZE would pass for a second primary's write.
 	own.exec("UPDATE freshet.badge SET badge = 4096")
 	former.shards[0].exec("UPDATE freshet.badge SET badge = 4097")
 	c.shards[0] = former.shards[0]
