@@ -145,7 +145,8 @@ BEGIN
         'see freshet status, or on a side copy run SELECT freshet.admit()'
         USING ERRCODE = 'read_only_sql_transaction',
           HINT = 'If it is the shard''s new primary, freshet status says why no node has. SELECT freshet.admit() ends this at once, but is safe only '
-            'on a side copy that no application of the cache writes to, or once the old primary has stopped for good. Otherwise the cache may serve stale rows.';
+            'on a side copy that no application of the cache writes to, or once the old primary has stopped for good. Otherwise the cache may serve stale rows. '
+            'If a side copy is held after each restart, ALTER SEQUENCE freshet.admitted RESTART turns its interlock off for good.';
     END IF;
   END LOOP;
 END
