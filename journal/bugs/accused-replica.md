@@ -23,5 +23,5 @@ Seed 19100718 of `TestRandomFaultsWithLookups` at 354abfa6 has the same twins. T
 Seeds 21000478 (`TestRandomFaultsWithLookups/promotions` at e1e8f7cc) and 21000915 (`TestRandomPromotions` at 3fa094f6) end in the same refusal. Each has such twins around a restore of etcd, and was traced no further.
 
 ## The search for flaws
-The seed fails alike before and after the [changes for the real size](../real-size.md). Those only moved the first seed that shows the flaw `CatchUp` past this one.
+The seed fails alike before and after the [changes for the real size](../real-size.md).
 At first every search went on past any seed that failed with this refusal, which could have hidden a new way to accuse a replica. Now only that one search leaves out that one seed.

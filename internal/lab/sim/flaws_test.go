@@ -12,17 +12,8 @@ import (
 // firstFailure looks for a seed that breaks a promise while a rule is switched off.
 func firstFailure(t *testing.T, rule flaw.Flaw, s Scenario, seeds uint64) failure {
 	t.Helper()
-	return firstFailureBut(t, rule, s, seeds, 0) // Seeds start at 1.
-}
-
-// firstFailureBut leaves out one seed, which shows an open bug and has a test of its own.
-func firstFailureBut(t *testing.T, rule flaw.Flaw, s Scenario, seeds, known uint64) failure {
-	t.Helper()
 	flaw.Set(rule)
 	failures, _ := sweep(s, 1, seeds, 1)
-	if len(failures) > 0 && failures[0].seed == known {
-		failures, _ = sweep(s, known+1, seeds-known, 1)
-	}
 	flaw.Set("")
 	if len(failures) == 0 {
 		t.Fatalf("%d seeds keep every promise without the rule %q", seeds, rule)
@@ -55,7 +46,10 @@ func TestRandomFaultsFindEachFlaw(t *testing.T) {
 	}
 }
 
-// A rack's fault is this rule's own history, so finding the flaw with it shows little.
+// A rack's fault is this rule's own history, so finding the flaw with it shows little. Here each fault hits one server, by chance.
 func TestRandomFaultsFindTheFlawCatchUpWithoutARack(t *testing.T) {
-	firstFailureBut(t, flaw.CatchUp, randomWithoutRacks(), 20_000, accusedSeed)
+	v := firstFailure(t, flaw.CatchUp, randomAmong(serverFaults), 20_000).Violation
+	if !slices.Contains(stale, v.Promise) || falseLoss.matches(v) {
+		t.Error("that is no wrong read")
+	}
 }
