@@ -29,4 +29,5 @@ A few more fills when a member dies.
 
 ## Test
 `TestAMissThatIsUnderWayOutlivesAMemberAndEtcdsLeader` failed before. `TestAFillThatNoProbeConfirmsIsRepeated` now silences the replica too, since its answer would confirm the fill.
+A tester (a model) took out most conditions of the replica's confirmation, and no test failed. `TestAReplicaConfirmsItsOwnFillOnlyIfNothingSpeaksAgainstIt` now fails without any one of them.
 Expected to fail: `TestMissesGoOnWhileAMemberIsLostAndEtcdElectsALeader`.

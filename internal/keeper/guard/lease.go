@@ -359,7 +359,7 @@ func (gd *Guard) proofOverdue(now clock.Instant, g *grant) bool {
 // a dead primary, or an election in etcd. The fill is as fresh as its basis either way, and the answer shows whose log it is of.
 func (gd *Guard) replicaVouches(now clock.Instant, g *grant) bool {
 	m, c := gd.ledger.Member(g.member), &gd.ledger.Continuity
-	if !gd.proofOverdue(now, g) || g.lease.Primary || m.Sent < g.filledAt || m.Started != g.run || len(gd.config.FormerLists) > 0 {
+	if !gd.proofOverdue(now, g) || m.Sent < g.filledAt || m.Started != g.run || len(gd.config.FormerLists) > 0 {
 		return false
 	}
 	follows := gd.ledger.Leadership.IsReplica(g.member) && m.History.Equal(gd.ledger.Leadership.History()) && c.Verified(g.member) && !c.Adrift(g.member)
