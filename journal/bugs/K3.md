@@ -120,3 +120,7 @@ The simulator fails with the flaw `continuity`. `TestATokenPastTheEndOfItsOwnRun
 `TestRandomRollbacksLeaveNoStaleRow` rolls back the primary and any of its replicas, with or without scouts, while the nodes are paused, and then kills some. With the flaw `landmark` it gets a stale row.
 `TestRowsDoNotOutliveARollbackThatNoProbeSaw` and `TestRowsDoNotOutliveARollbackAndTheirKeepers` imitate a rollback on a real server, by pinning its start time. `TestEntriesOutliveALapseWithNoRollback` is their opposite.
 No real virtual machine was rolled back.
+
+## A keeper that is lost while nodes still join (open)
+`TestARowThatWasJustFilledOutlivesALapse` lost its entry in 6 of the 600 seeds from 22,001,000. In seed 22001108, which also fails at e1e8f7cc, a keeper is killed before the other nodes are active. It was traced no further.
+`TestARowOutlivesAKeeperThatIsKilledWhileNodesStillJoin` replays it, and is expected to fail.
