@@ -28,7 +28,9 @@ func behindNginx(next http.Handler) http.Handler {
 			return
 		}
 		for name, values := range response.Header() {
-			w.Header()[name] = values
+			if values[0] != "" { // as some other proxies do
+				w.Header()[name] = values
+			}
 		}
 		_, _ = response.Body.WriteTo(w)
 	})

@@ -175,3 +175,17 @@ func TestAWriteAtOneHostIsKnownAtAnotherWithNoOption(t *testing.T) {
 	}
 	knownbug.Expect(t, "N504", missed)
 }
+
+func TestALossIsReportedOnceThoughAProxyDropsThatResponse(t *testing.T) {
+	b := newBrowser("")
+	b.receive(gaining(t, b.request(), positions(writtenLog, 0, 1, 1)))
+	new(freshet.Client).CookieMiddleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		session := token.InsidesFrom(r.Context()).Session
+		session.Forget(session.Begin(), nil)
+	})).ServeHTTP(httptest.NewRecorder(), b.request())
+	var repeated error
+	if next := gaining(t, b.request(), "").Header().Get(freshet.TokenHeader); next != "" {
+		repeated = fmt.Errorf("the next request still has %q", next)
+	}
+	knownbug.Expect(t, "N505", repeated)
+}

@@ -24,8 +24,8 @@ export function newSession() {
     const own = replaces === digest(token);
     const cached = !own && Boolean(replaces) && replaces !== digest("") && /^(GET|HEAD)$/i.test(options.method ?? "GET");
     if (own) sent.forEach((entry) => held.delete(entry));
-    // A long token comes as what it adds to ours, and replaces nothing.
-    take(response.headers, own || replaces === "", cached);
+    // A long token comes as what it adds to ours, and replaces nothing. A proxy may drop that empty header.
+    take(response.headers, own || !replaces, cached);
     return response;
   }
 

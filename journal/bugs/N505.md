@@ -1,4 +1,4 @@
-# N505: Behind a proxy's own error page, `LOST` never ended
+# N505: Behind a proxy's own error page, `LOST` never ended (open if it replaces 409 too)
 
 ## Found by
 An independent tester (a model).
@@ -21,4 +21,4 @@ Such a user can see the proxy's page once for each process. A process remembers 
 
 ## Test
 `TestALossEndsThoughAProxyReplacesServerErrors`, `TestAScriptsLossEndsThoughItsPagesCookiesChange`, and `TestALostWriteIsNoServerError` in examples/trips.
-The first replaces an expected failure, which asked for the loss to leave a browser that had been sent nothing.
+`TestALossIsReportedOnceThoughAProxyDropsThatResponse` is expected to fail: no response that reports the loss reaches its browser.
