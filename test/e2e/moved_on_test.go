@@ -1,6 +1,10 @@
 package e2e
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/knownbug"
+)
 
 func TestAWriteToAMovedBucketIsReportedThoughTheBucketHasMovedOn(t *testing.T) {
 	t.Parallel()
@@ -35,4 +39,20 @@ func TestASeizureIsReportedAfterItsVictimHasSeizedTheBucketBack(t *testing.T) {
 	c.follows("trips:4", tripRow(4, 0))
 	c.isToldOnce(loser, "trips:4", tripRow(4, 0))
 	c.reads(c.resume(kept).Get, "trips:8", tripRow(8, 1))
+}
+
+func TestAWriteToAMovedBucketIsReportedThoughTheBucketHasReturned(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, layout{shards: 2, settings: fourBuckets})
+	home, away := c.shards[0], c.shards[1]
+	restore := home.snapshot(home.Primary())
+	away.exec(home.release("{0}"))
+	restore()
+	loser := c.tokenOf(home.Primary(), 4, 1)
+	home.release("{0}")
+	home.asMover("UPDATE trips SET rev = 0 WHERE id = 4")
+	home.exec(away.release("{0}"))
+	c.start(1)
+	c.follows("trips:4", tripRow(4, 0))
+	knownbug.Expect(t, "L302", c.untold(c.resume(loser), "trips:4"))
 }
