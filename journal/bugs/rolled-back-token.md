@@ -12,6 +12,9 @@ The run writes a second log, and records its reach in the same note.
 ## Fix
 A node that sees a rollback notes how far the lost log may have reached: a segment past what it knew. Each writer's token of that run before there is lost. Other nodes and etcd are told.
 
+At first every missed landmark counted. The simulator then gave recorded tokens `LOST` after twins, where the landmark was the other server's (`TestAPreparedCommitOutlastsATwinThatIsNamedFirst`).
+So in a node's first 10 s with a run, only a log that is seen to shrink counts.
+
 ## Still open
 In one history a session writes at 150, and the log goes on to 200. In the other the machine is rolled back to 100 while no node sees it, and other writes take it to 200.
 The token, the run's name and the notes are the same. The server's clock leaps, as it does after a pause. An error for both would be one for every token that is brought to a new node.

@@ -172,9 +172,15 @@ func (s *Shard) countRollback(now clock.Instant, report *protocol.Report) {
 	s.incarnation.Rollbacks++
 }
 
-// rollBack starts over in the same run.
+// newRunTime is how long after a change of runs a missed landmark may be that of the run before, or of its twin.
+const newRunTime = 10 * time.Second
+
+// rollBack starts over in the same run. Its tokens are in doubt only if the log that is gone was its own.
 func (s *Shard) rollBack(now clock.Instant, report *protocol.Report) {
-	s.next.Lineage.RollBack(max(s.incarnation.Held, s.next.Applied))
+	theirs := &report.Incarnation
+	if shrunk := theirs.Seen > s.incarnation.Seen && theirs.Held < s.incarnation.Held; shrunk || now.Sub(s.next.BootedAt) > newRunTime {
+		s.next.Lineage.RollBack(max(s.incarnation.Held, s.next.Applied))
+	}
 	s.startOver(now, report)
 }
 
