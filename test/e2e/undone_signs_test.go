@@ -1,9 +1,12 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
+	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -88,4 +91,19 @@ func TestAResetOfOneKindOfStatisticsIsNoCrash(t *testing.T) {
 	s.exec("SELECT pg_stat_reset_shared('bgwriter')")
 	c.launch()
 	c.reads(c.resume(reader).Get, "trips:1", tripRow(1, 1))
+}
+
+func TestARepackAfterAnUpgradeLosesNothing(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	s := c.shards[0]
+	survivor := c.tokenOf(s.Primary(), 1, 1)
+	check(t, s.Primary().Upgrade(t.Context()))
+	s.exec("UPDATE freshet.badge SET badge = badge")
+	c.start(1)
+	_, err := c.answer(c.resume(survivor).Get, "trips:1")
+	if !errors.Is(err, freshet.ErrWriteLost) {
+		check(t, err)
+	}
+	knownbug.Expect(t, "X601", err)
 }
