@@ -107,3 +107,24 @@ func TestARepackAfterAnUpgradeLosesNothing(t *testing.T) {
 	}
 	knownbug.Expect(t, "X601", err)
 }
+
+func TestADumpOfAllTablesDataIsReportedThoughTriggersWereOff(t *testing.T) {
+	variants(t, map[string]bool{"by a running node": true, "after the set-up": false}, func(t *testing.T, running bool) {
+		c := prepare(t, solo)
+		s := c.shards[0]
+		badge := pgtest.Value[int](t, s.Primary(), "SELECT badge FROM freshet.badge")
+		if running {
+			c.start(1)
+		}
+		loser := c.tokenOf(s.Primary(), 1, 1)
+		s.exec(fmt.Sprintf(`ALTER TABLE freshet.badge DISABLE TRIGGER ALL; TRUNCATE freshet.badge; INSERT INTO freshet.badge VALUES (0, %d);
+			ALTER TABLE freshet.badge ENABLE TRIGGER ALL; ALTER TABLE trips ADD COLUMN loaded int; UPDATE trips SET rev = 0`, badge))
+		if !running {
+			c.setUp(s)
+			c.start(1)
+		}
+		const restored = `{"id":1,"rev":0,"loaded":null}`
+		c.follows("trips:1", restored)
+		c.isToldOnce(loser, "trips:1", restored)
+	})
+}

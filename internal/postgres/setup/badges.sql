@@ -39,5 +39,12 @@ BEGIN
   RETURN NULL;
 END
 $$;
+DO $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'freshet.badge'::regclass AND tgname = 'note_emptying' AND tgenabled <> 'A') THEN
+    PERFORM freshet.note_restore(); -- A restore has turned it off.
+  END IF;
+END
+$$;
 CREATE OR REPLACE TRIGGER note_emptying AFTER DELETE OR TRUNCATE ON freshet.badge EXECUTE FUNCTION freshet.note_emptying();
 ALTER TABLE freshet.badge ENABLE ALWAYS TRIGGER note_emptying;
