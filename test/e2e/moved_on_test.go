@@ -56,3 +56,20 @@ func TestAWriteToAMovedBucketIsReportedThoughTheBucketHasReturned(t *testing.T) 
 	c.follows("trips:4", tripRow(4, 0))
 	knownbug.Expect(t, "L302", c.untold(c.resume(loser), "trips:4"))
 }
+
+func TestAWriteToAMovedBucketIsReportedThoughTheBucketHasBeenSplit(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, layout{shards: 2, settings: fourBuckets})
+	old, owner := c.shards[0], c.shards[1]
+	restore := old.snapshot(old.Primary())
+	owner.exec(old.release("{0}"))
+	restore()
+	loser := c.tokenOf(old.Primary(), 4, 1)
+	old.release("{0}")
+	c.settings = "routing: {by: modulo, buckets: 8, initial_shards: 2}"
+	c.setUp(old)
+	c.setUp(owner)
+	c.start(1)
+	c.follows("trips:4", tripRow(4, 0))
+	knownbug.Expect(t, "L302", c.untold(c.resume(loser), "trips:4"))
+}
