@@ -128,3 +128,18 @@ func TestADumpOfAllTablesDataIsReportedThoughTriggersWereOff(t *testing.T) {
 		c.isToldOnce(loser, "trips:1", restored)
 	})
 }
+
+func TestAWriteBetweenARestoreOfDataAndTheSetUpIsKept(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	s := c.shards[0]
+	s.exec("ALTER TABLE freshet.badge DISABLE TRIGGER ALL; ALTER TABLE freshet.badge ENABLE TRIGGER ALL")
+	survivor := c.tokenOf(s.Primary(), 1, 1)
+	c.setUp(s)
+	c.start(1)
+	_, err := c.answer(c.resume(survivor).Get, "trips:1")
+	if !errors.Is(err, freshet.ErrWriteLost) {
+		check(t, err)
+	}
+	knownbug.Expect(t, "X605", err)
+}
