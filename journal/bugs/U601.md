@@ -13,4 +13,4 @@ By the tester's reading, `noteNewRun` takes a run that begins after such a gap f
 None was tried.
 
 ## Test
-None.
+`TestASlowFailoverEndsWhileAnotherShardIsDown` is expected to fail. It passes while the other shard is up.

@@ -1,0 +1,16 @@
+# U602: A quorum's failover gives readers `LOST` if both keepers die in it (open)
+
+## Found by
+An independent tester (a model), on real processes. def741c gives the rows.
+
+## How it shows
+The primary crashes, both keepers are killed 0.3 s later, and a replica is promoted. Two other nodes run throughout, and 5 of 5 sessions that had read surviving rows get `LOST`.
+
+## Cause
+A node that hears no keeper for 2 s has not watched the run end, so it keeps that only to its last record. This is [U302](U302.md), the price of [K4](K4.md)'s fix.
+
+## What was tried
+Nothing. To count such a gap as watched would hide a restore that falls into it.
+
+## Test
+`TestAQuorumsFailoverGivesNoAlarmThoughBothKeepersDie` is expected to fail. It passes with one keeper lost.
