@@ -46,3 +46,22 @@ So writers cost about 39% more, and the p99 has about doubled. Each token's seco
 | `lost_s` of the lag | 2.48, 2.46, 2.50 | 2.85, 2.75, 2.79 |
 | `lost_s` of the lost node | 0.006, 0.002, 0.001 | 0.126, 0.106, 0.134 |
 | Runs that met the file's limits on latency | 2 | 0 |
+
+## `tramline-faults.yaml`, for the last fixes
+
+e1e8f7cc was slower here than above, so compare these only with each other.
+
+| | e1e8f7cc | 17a434e0 |
+| --- | --- | --- |
+| Absorbed, % | 98.55, 98.56, 98.56 | 98.50, 98.54, 98.54 |
+| Refused, % | 0.297, 0.295, 0.294 | 0.343, 0.302, 0.305 |
+| p50 with no fault, ms | 1.31, 1.44, 1.23 | 1.40, 1.41, 1.39 |
+| p99 with no fault, ms | 11.07, 14.02, 10.56 | 11.90, 11.71, 11.13 |
+| Writers' CPU in PostgreSQL, s | 372, 353, 354 | 370, 359, 379 |
+| Nodes' CPU, s | 208, 199, 200 | 203, 202, 209 |
+| `lost_s` of the failover | 0.368, 0.262, 0.492 | 0.420, 0.260, 0.431 |
+| `lost_s` of the lag | 3.00, 2.98, 2.85 | 2.78, 2.96, 2.93 |
+| `lost_s` of the lost node | 0.204, 0.117, 0.062 | 0.141, 0.212, 0.231 |
+| Runs that met the file's limits on latency | 0 | 0 |
+
+Each new run refused a little more than each old one, during the lag. The cause was not traced.

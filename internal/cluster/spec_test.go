@@ -50,13 +50,15 @@ func TestEtcdHoldsNoPasswordAndEveryRecordHasAFormat(t *testing.T) {
 	must(t, w.join("a").MarkOut(t.Context(), 0, "s0m1", true))
 	reply, err := w.client.Get(t.Context(), "/", clientv3.WithPrefix())
 	must(t, err)
-	// Some expire by themselves, so every revision counts.
+	// One with a lease may have expired, and counts from any revision.
 	records := map[string]*mvccpb.KeyValue{}
 	for revision := range reply.Header.Revision {
 		then, err := w.client.Get(t.Context(), "/", clientv3.WithPrefix(), clientv3.WithRev(revision+1))
 		must(t, err)
 		for _, kv := range then.Kvs {
-			records[string(kv.Key)] = kv
+			if kv.Lease != 0 || revision+1 == reply.Header.Revision {
+				records[string(kv.Key)] = kv
+			}
 		}
 	}
 	if len(records) != 11 {

@@ -1,4 +1,4 @@
-# X603: No `LOST` after a restore of all data with triggers off
+# X603: No `LOST` after a restore of all data with triggers off (partly open)
 
 ## Found by
 An independent tester (a model), on real processes. [H605](H605.md)'s fix caused it, and it was never released.
@@ -17,3 +17,7 @@ To turn that trigger off gives `LOST` even with no restore, and so does the next
 
 ## Test
 `TestADumpOfAllTablesDataIsReportedThoughTriggersWereOff` fails without the fix.
+
+## Still open
+A node that first sees the shard after the restore, and before the next set-up, has no earlier row to compare with. No fix was tried.
+CI showed that: the test of a running node often restored before that node's first probe. That case is now `TestSuchARestoreIsReportedByANodeThatStartsBeforeTheSetUp`, which is expected to fail, and the other begins with a read.

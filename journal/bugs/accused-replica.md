@@ -21,7 +21,8 @@ As in twin-followers, a replica that took one record from A and then turned to B
 
 Seed 19100718 of `TestRandomFaultsWithLookups` at 354abfa6 has the same twins. The named one was out of reach while etcd was restored to before its naming, and the other answered.
 Seeds 21000478 (`TestRandomFaultsWithLookups/promotions` at e1e8f7cc) and 21000915 (`TestRandomPromotions` at 3fa094f6) end in the same refusal. Each has such twins around a restore of etcd, and was traced no further.
+So does 21001764 (`TestRandomFaultsWhileCopiesChange` at 1a435312). It and 21000915 first fail at 5b93a942, which moves the timing of every seed. That this is all it does to them was not shown.
 
 ## The search for flaws
 The seed fails alike before and after the [changes for the real size](../real-size.md).
-At first every search went on past any seed that failed with this refusal, which could have hidden a new way to accuse a replica. Now only that one search leaves out that one seed.
+At first every search went on past any seed that failed with this refusal, which could have hidden a new way to accuse a replica. Now [none does](lucky-flaw.md).

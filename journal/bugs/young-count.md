@@ -11,4 +11,4 @@ Two have leases. Probably the node's own ran out while it had no CPU; the test d
 The first guess, `young`, was wrong: that lasts a minute.
 
 ## Fix
-The test counts the records of every revision so far, so one that has expired still counts and is checked.
+A record with a lease counts from any revision so far, and is checked. At first all did, which a second reader (a model) found laxer.

@@ -108,25 +108,47 @@ func TestARepackAfterAnUpgradeLosesNothing(t *testing.T) {
 	knownbug.Expect(t, "X601", err)
 }
 
+const reloadedTrip = `{"id":1,"rev":0,"loaded":null}`
+
+// undoByRestoreOfData returns the token of a write, which it then undoes as pg_restore --data-only --disable-triggers would.
+func (c *tier) undoByRestoreOfData() (loser string) {
+	s := c.shards[0]
+	badge := pgtest.Value[int](c.T, s.Primary(), "SELECT badge FROM freshet.badge")
+	loser = c.tokenOf(s.Primary(), 1, 1)
+	s.exec(fmt.Sprintf(`ALTER TABLE freshet.badge DISABLE TRIGGER ALL; TRUNCATE freshet.badge; INSERT INTO freshet.badge VALUES (0, %d);
+		ALTER TABLE freshet.badge ENABLE TRIGGER ALL; ALTER TABLE trips ADD COLUMN loaded int; UPDATE trips SET rev = 0`, badge))
+	return loser
+}
+
 func TestADumpOfAllTablesDataIsReportedThoughTriggersWereOff(t *testing.T) {
-	variants(t, map[string]bool{"by a running node": true, "after the set-up": false}, func(t *testing.T, running bool) {
+	variants(t, map[string]bool{"by a node that served the shard": true, "after the set-up": false}, func(t *testing.T, running bool) {
 		c := prepare(t, solo)
-		s := c.shards[0]
-		badge := pgtest.Value[int](t, s.Primary(), "SELECT badge FROM freshet.badge")
 		if running {
 			c.start(1)
+			c.follows("trips:1", tripRow(1, 0))
 		}
-		loser := c.tokenOf(s.Primary(), 1, 1)
-		s.exec(fmt.Sprintf(`ALTER TABLE freshet.badge DISABLE TRIGGER ALL; TRUNCATE freshet.badge; INSERT INTO freshet.badge VALUES (0, %d);
-			ALTER TABLE freshet.badge ENABLE TRIGGER ALL; ALTER TABLE trips ADD COLUMN loaded int; UPDATE trips SET rev = 0`, badge))
+		loser := c.undoByRestoreOfData()
 		if !running {
-			c.setUp(s)
+			c.setUp(c.shards[0])
 			c.start(1)
 		}
-		const restored = `{"id":1,"rev":0,"loaded":null}`
-		c.follows("trips:1", restored)
-		c.isToldOnce(loser, "trips:1", restored)
+		c.follows("trips:1", reloadedTrip)
+		c.isToldOnce(loser, "trips:1", reloadedTrip)
 	})
+}
+
+func TestSuchARestoreIsReportedByANodeThatStartsBeforeTheSetUp(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	loser := c.undoByRestoreOfData()
+	c.start(1)
+	c.follows("trips:1", reloadedTrip)
+	var broken error
+	if row, err := c.answer(c.resume(loser).Get, "trips:1"); !errors.Is(err, freshet.ErrWriteLost) {
+		check(t, err)
+		broken = fmt.Errorf("the writer got %s", row)
+	}
+	knownbug.Expect(t, "X603", broken)
 }
 
 func TestAWriteBetweenARestoreOfDataAndTheSetUpIsKept(t *testing.T) {
