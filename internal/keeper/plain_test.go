@@ -43,7 +43,12 @@ func TestAReplicaInMidCommitDoesNotSayWhereWritersEnded(t *testing.T) {
 func TestASlotFromBeforeTheCatalogHasNotWaitedForItsWriters(t *testing.T) {
 	for start, want := range map[wal.LSN]wal.LSN{90: wal.Never, 100: 100} {
 		s := newStraddle()
-		if s.StreamStarted(s.now, s.streamID, origin.StreamStart{After: start}); s.stream.WritersEnded() != want {
+		if s.StreamStarted(s.now, s.streamID, origin.StreamStart{After: start}); s.stream.WritersEnded() != wal.Never {
+			t.Error("writers ended by the slot of a replica that may have been promoted")
+		}
+		s.now = s.now.Add(200 * time.Millisecond)
+		s.Step(s.now)
+		if s.Probed(s.now, s.source, s.samples[s.source]); s.stream.WritersEnded() != want {
 			t.Errorf("after a start at %v, writers ended at %v", start, s.stream.WritersEnded())
 		}
 	}

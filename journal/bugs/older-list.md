@@ -1,17 +1,22 @@
-# older-list: A look-up missed its session's write (open)
+# older-list: A replica's slot vouched for writers that only its promotion had ended
 
 ## Found by
-The simulator, in seed 21005153 of `TestRandomFaultsWithLookups/overload`, once in about 200,000 histories. That seed fails at e1e8f7cc too.
+The simulator, in seed 21005153 of `TestRandomFaultsWithLookups/overload`, once in about 200,000 histories. That seed fails at e1e8f7cc too. It was not tried on real servers.
 
-## How it shows
-A session moves a row out of a look-up's key, just after another commit has moved a row into it. It then reads that key, and gets the absence from before both, under a token that covers them.
-The node had been sent both commits. It asked for a fill, and answered 9 ms later without one.
+## How it showed
+A look-up gave a session an absence from before a commit that the session's own write had followed.
 
 ## Cause
-Not traced. It may be the node's or the checker's.
+A transaction was open from before its table was published, so the stream lacked its changes. A new slot waits for all open writers, and so ends the keeper's doubt about those.
+This slot was on a replica that had just been promoted on the side, which ended the writer there and not on the primary. Edits of a sole row, and the checker, were wrong guesses.
 
-## What was tried
-No fix.
+## Fix
+A slot on any member but the primary ends that doubt only once the same run of that member has answered a later probe, on the shard's history.
+
+To let no replica's slot end it also mended the seed, but could have kept a table in doubt for longer.
+
+## Cost
+Such a doubt lasts one probe more. It was not timed.
 
 ## Test
-That seed, in `TestSeedsOfOpenBugs`, is expected to fail.
+`TestASlotFromBeforeTheCatalogHasNotWaitedForItsWriters` now also demands that probe, and fails without the fix.

@@ -160,6 +160,9 @@ func (rd *Reader) Probed(now clock.Instant, member int, sample *origin.Sample, s
 		if sample.Primary || sample.After <= sample.Replayed {
 			rd.trust.writersEnded(sample.Catalog, sample.Straddled, sample.After)
 		}
+		if s := &rd.stream; s.state == open && member == s.member && sample.Started == s.run && rd.ledger.Member(member).Sent >= s.since {
+			rd.slotWaited()
+		}
 		rd.noteRestart(sample.Restart)
 	}
 	if sample.Overheld && member == rd.stream.member {

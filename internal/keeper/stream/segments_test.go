@@ -25,7 +25,8 @@ func TestACommitInSegmentsNamesTheTablesThatChangedWhileItWasOpen(t *testing.T) 
 	} {
 		var trust trust
 		trust.adopt(&origin.Sample{Catalog: catalog(1), NextXID: 10}, 0)
-		trust.started(trust.catalog, 100)
+		trust.started()
+		trust.writersEnded(trust.catalog, nil, 100)
 		commits := []origin.Commit{{End: 200, XID: c.xid, Segmented: c.segmented, Catalog: trust.catalog}}
 		if attached := (&origin.Sample{Catalog: catalog(2), NextXID: 20}); c.beforeProbe {
 			trust.judge(commits)

@@ -50,6 +50,8 @@ type stream struct {
 	// catalog is what the member showed, at shownAt, when the stream was asked for.
 	catalog *origin.Catalog
 	shownAt wal.LSN
+	// began is where its slot did.
+	began wal.LSN
 	// restart is its slot's first, which covers the time until a probe has looked at the slots.
 	restart origin.Restart
 	// failures counts the streams in a row that this run of the member ended at once.
@@ -83,6 +85,13 @@ func (rd *Reader) Member() int { return rd.stream.member }
 // FromPrimary reports whether that member is a primary.
 func (rd *Reader) FromPrimary() bool { return rd.ledger.Member(rd.stream.member).Primary }
 
+// slotWaited ends the doubts about the tables of the catalog that was shown before the slot was asked for. PostgreSQL creates a slot
+// only after all open writers have ended. A promotion on the side ends them only there, so a replica must first have answered again.
+func (rd *Reader) slotWaited() {
+	rd.trust.writersEnded(rd.stream.catalog, nil, rd.stream.began)
+	rd.stream.catalog = nil
+}
+
 // Started says that the stream will deliver every commit that ends after a position.
 func (rd *Reader) Started(now clock.Instant, id ID, start origin.StreamStart) {
 	if s := &rd.stream; id == s.id && s.state == opening {
@@ -96,7 +105,11 @@ func (rd *Reader) Started(now clock.Instant, id ID, start origin.StreamStart) {
 		if start.Copied || start.After < s.shownAt {
 			s.catalog = nil // nothing waited for its writers
 		}
-		rd.trust.started(s.catalog, start.After)
+		s.began = start.After
+		rd.trust.started()
+		if s.member == rd.ledger.Leadership.Primary() {
+			rd.slotWaited()
+		}
 		rd.proven.At = 0
 		rd.prober.UrgeRound(now)
 	}

@@ -161,15 +161,13 @@ func (t *trust) forked(shared wal.LSN) {
 	t.recount()
 }
 
-// started is called for a new stream. PostgreSQL creates a slot only after all open writers have ended, so
-// nothing straddles the tables of the catalog that was shown before the slot was asked for.
-func (t *trust) started(shown *origin.Catalog, at wal.LSN) {
+// started is called for a new stream.
+func (t *trust) started() {
 	t.stale, t.scouted, t.segmented = 0, 0, 0
 	for i := range t.tables {
 		t.tables[i].misread = 0
 	}
 	t.recount()
-	t.writersEnded(shown, nil, at)
 }
 
 func (t *trust) recount() {

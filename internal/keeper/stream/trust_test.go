@@ -20,7 +20,8 @@ func TestWritesToAPartitionThatCameFromAnotherCachedTableAreDoubted(t *testing.T
 	}{{moved, true}, {fresh, false}} {
 		var trust trust
 		trust.adopt(&origin.Sample{Catalog: catalog(1, moved, nil)}, 100)
-		trust.started(trust.catalog, 100)
+		trust.started()
+		trust.writersEnded(trust.catalog, nil, 100)
 		trust.adopt(&origin.Sample{Catalog: catalog(2, nil, step.gained)}, 200)
 		doubted := slices.ContainsFunc(trust.amend(nil, 100, 200), func(c origin.Commit) bool { return c.Tables[0].Table == "archive" })
 		if doubted != step.doubted {

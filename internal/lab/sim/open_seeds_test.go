@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/lab/knownbug"
-	"github.com/freshet/freshet/internal/lab/sim/check"
 )
 
 // These bugs have no directed history yet. A change of timing can move a seed off its bug, so a pass does not show a fix.
@@ -17,7 +16,6 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 		seed     uint64
 		shows    symptom
 	}{
-		{"older-list", Overload.WithLookups(), 21005153, symptom{check.ReadYourWrites, "a read of current_trip:3 .* though its session had"}},
 		{"false-lost", Promotions, 17754092, falseLoss},
 		{"false-lost", Promotions, 19100247, falseLoss},
 	} {
