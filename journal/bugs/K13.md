@@ -10,7 +10,7 @@ CI at c2c423e, with the loops running.
 - `doctor` sampled each member as a keeper does, in a session that the member ends after one silent second. A stall of 1.5 s gives an idle-session timeout.
 - `TestConcurrentMissesShareOneOriginRead` was wrong, besides the fault of [N55](N55.md). It allowed 50 keys a second origin read, but the monitors make two a second for as long as it runs.
 - A command gives etcd 2 s, and the tests' etcd was starved too. The command then says that the change may still take effect. We left that as it is.
-- The member that did not catch up was not traced. The same test showed [CI6](CI6.md).
+- The member that did not catch up was traced only when it came back, as [CI19](CI19.md). The same test showed [CI6](CI6.md).
 
 ## Fix
 `doctor` takes no lock, so its session has the 5 s of any other. The test subtracts the samples that the nodes report, and allows 33 more reads. The old limit came to about 39 at the usual speed.

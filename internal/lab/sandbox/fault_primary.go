@@ -12,12 +12,25 @@ import (
 const (
 	// zombieTime is how long a replaced primary stays as it is after it wakes or is reconnected.
 	zombieTime = 5 * time.Second
-	// replicaPatience is how long a switchover waits for a replica to promote.
+	// replicaPatience is how long a fault waits for a replica to promote.
 	replicaPatience = 10 * time.Second
 )
 
+// followedPrimary returns the primary, once a replica that is on its way has received its log.
+// Until then a new primary may hold the only copy of acknowledged writes.
+func (sh *shard) followedPrimary(ctx context.Context) *member {
+	ctx, cancel := context.WithTimeout(ctx, replicaPatience)
+	defer cancel()
+	for {
+		p := sh.primary()
+		if !sh.elected.Load() || !p.healthy() || len(sh.awakeReplicas()) == 0 || sh.pg.Followed(ctx) || sleep(ctx, pollInterval) != nil {
+			return p
+		}
+	}
+}
+
 func (r *run) crashPrimary(sh *shard) error {
-	old := sh.primary()
+	old := sh.followedPrimary(r.life)
 	old.Kill()
 	sh.newTerm()
 	r.report("%s is killed", old.Name)
@@ -33,7 +46,7 @@ func (r *run) crashPrimary(sh *shard) error {
 
 // isolatePrimary makes the primary fall silent for a while, by the given means.
 func (r *run) isolatePrimary(sh *shard, isolate func(*member) (undo func())) error {
-	old := sh.primary()
+	old := sh.followedPrimary(r.life)
 	undo := isolate(old)
 	sh.newTerm()
 	r.report("%s is silent", old.Name)
@@ -72,7 +85,7 @@ func (sh *shard) pause(m *member) (undo func()) {
 }
 
 func (r *run) leaveZombie(sh *shard) error {
-	old := sh.primary()
+	old := sh.followedPrimary(r.life)
 	defer old.allButTier.Shut()()
 	sh.newTerm()
 	if err := r.replace(sh, old); err != nil {
@@ -84,13 +97,13 @@ func (r *run) leaveZombie(sh *shard) error {
 
 func (r *run) switchOver(sh *shard) error {
 	var old *member
-	err := sh.withPrimary(r.life, func(ctx context.Context, primary *member) error {
+	err := sh.withPrimary(r.life, func(ctx context.Context, _ *member) error {
 		if err := sh.awaitReplica(ctx); err != nil {
 			return err
 		}
 		// Writers wait for the checkpoint of the shutdown, so do most of its work beforehand.
-		old = primary
-		return primary.Exec(ctx, "CHECKPOINT")
+		old = sh.followedPrimary(ctx)
+		return old.Exec(ctx, "CHECKPOINT")
 	})
 	if err != nil {
 		return err
@@ -137,6 +150,7 @@ func (sh *shard) shutDown(ctx context.Context, primary *member) error {
 func (r *run) replace(sh *shard, old *member) error {
 	sh.promoting.Lock()
 	defer sh.promoting.Unlock()
+	sh.elected.Store(true)
 	for attempt := 1; sh.primary() == old; attempt++ {
 		err := sh.reviveSoleCopies(r.life)
 		if err == nil {

@@ -2,6 +2,8 @@ package sandbox_test
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -37,7 +39,16 @@ func up(t *testing.T, opts sandbox.Options) *sandbox.Sandbox {
 	}
 	box, err := sandbox.Up(t.Context(), opts)
 	check(t, err)
-	t.Cleanup(func() { check(t, box.Close()) })
+	t.Cleanup(func() {
+		if t.Failed() {
+			logs, _ := filepath.Glob(filepath.Join(opts.Dir, "*.log"))
+			for _, log := range logs {
+				text, _ := os.ReadFile(log)
+				t.Logf("%s ends:\n%s", filepath.Base(log), text[max(0, len(text)-2000):])
+			}
+		}
+		check(t, box.Close())
+	})
 	return box
 }
 

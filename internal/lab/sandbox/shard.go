@@ -27,6 +27,8 @@ type shard struct {
 	streams pgproxy.Streams
 
 	promoting sync.Mutex
+	// elected is set once the first primary is being replaced.
+	elected atomic.Bool
 
 	mu sync.Mutex
 	// term ends whenever the primary is struck or replaced, which restarts whatever relies on it.

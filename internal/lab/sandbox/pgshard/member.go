@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -33,6 +34,8 @@ type Member struct {
 
 	shard *Shard
 	via   string // where replicas connect
+	// needsCopy means that pg_rewind cannot be trusted with the member's data.
+	needsCopy atomic.Bool
 
 	mu         sync.Mutex
 	process    *proc.Process

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -90,6 +91,12 @@ func (s *Shard) detach(ctx context.Context) ([]*Member, error) {
 }
 
 func (s *Shard) promote(ctx context.Context, m *Member) error {
+	// m will reuse the number of a timeline that it never heard of, and pg_rewind takes the two for one.
+	for _, other := range s.Members {
+		if other.newestHistory() > m.newestHistory() {
+			other.needsCopy.Store(true)
+		}
+	}
 	if err := s.createSlots(ctx, m); err != nil {
 		return err
 	}
@@ -110,6 +117,19 @@ func (s *Shard) promote(ctx context.Context, m *Member) error {
 		}
 	}
 	return nil
+}
+
+// newestHistory returns the name of the member's last timeline history file, if any. Names sort as timelines do.
+func (m *Member) newestHistory() string {
+	names, _ := fs.Glob(os.DirFS(m.DataDir), "pg_wal/*.history")
+	return slices.Max(append(names, ""))
+}
+
+// Followed reports whether a replica has received log that the primary wrote since its promotion.
+func (s *Shard) Followed(ctx context.Context) bool {
+	followed, _ := Value[bool](ctx, s.Primary(), `SELECT pg_last_wal_replay_lsn() IS NULL
+		OR EXISTS (SELECT FROM pg_stat_replication WHERE usename = $1 AND flush_lsn > pg_last_wal_replay_lsn())`, superuser)
+	return followed
 }
 
 // createSlots makes a physical slot on a primary-to-be for each other member.

@@ -2,13 +2,18 @@ package pgshard
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
 )
 
-// rewindPatience is how long a rewound member may take to stream before it is copied afresh.
-const rewindPatience = 20 * time.Second
+const (
+	// rewindPatience is how long a rewound member may take to stream before it is copied afresh.
+	rewindPatience = 20 * time.Second
+	// replayPatience is how long one whose source is gone may take to apply the log that it has.
+	replayPatience = 3 * time.Second
+)
 
 // Rejoin turns a replaced primary, or a stranded replica, into a replica of the current
 // primary, and returns once it streams. What it wrote past the fork is discarded.
@@ -43,15 +48,37 @@ func (m *Member) rewind(ctx context.Context, primary *Member) error {
 	ctx, cancel := context.WithTimeout(ctx, rewindPatience)
 	defer cancel()
 	if err := m.startFollowing(ctx, primary); err != nil {
+		m.withdrawIfUnsound(ctx)
 		return err
 	}
 	// A clean switchover needs no rewind, so the slots of its time as primary are still there.
 	return m.Exec(ctx, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_type = 'physical' AND NOT active")
 }
 
+// withdrawIfUnsound takes a rewound member out of the replicas if it answers no query. It needs log
+// that only its source may have, so an election would wait for it forever.
+func (m *Member) withdrawIfUnsound(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), replayPatience)
+	defer cancel()
+	if m.Await(ctx, m.Name+" to accept queries", "SELECT true") == nil {
+		return
+	}
+	m.Kill()
+	m.needsCopy.Store(true)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.standby, m.upstream = false, nil
+}
+
 // undoFork discards what the member wrote after the primary's timeline left its own.
+// A rewind that fails or is cut short leaves data that no second one can mend.
 func (m *Member) undoFork(ctx context.Context, primary *Member) error {
-	return m.run(ctx, "pg_rewind", "--no-sync", "-D", m.DataDir, "--source-server", toolURL(primary))
+	if m.needsCopy.Swap(true) {
+		return errors.New(m.Name + " cannot be rewound")
+	}
+	err := m.run(ctx, "pg_rewind", "--no-sync", "-D", m.DataDir, "--source-server", toolURL(primary))
+	m.needsCopy.Store(err != nil)
+	return err
 }
 
 func (m *Member) clone(ctx context.Context, primary *Member) error {
@@ -66,8 +93,10 @@ func (m *Member) backUp(ctx context.Context, primary *Member) error {
 	if err := os.RemoveAll(m.DataDir); err != nil {
 		return err
 	}
-	return m.run(ctx, "pg_basebackup", "-D", m.DataDir, "-d", toolURL(primary), "--slot", m.Name,
+	err := m.run(ctx, "pg_basebackup", "-D", m.DataDir, "-d", toolURL(primary), "--slot", m.Name,
 		"--checkpoint=fast", "--no-sync", "--no-manifest")
+	m.needsCopy.Store(err != nil)
+	return err
 }
 
 func (m *Member) startAsReplica(ctx context.Context, primary *Member) error {
