@@ -10,14 +10,16 @@ import (
 )
 
 // newStraddle has a table that was published while a transaction was writing to it, and a stream that has yet to start.
-func newStraddle() *script {
-	s := newScript(config.AcksPrimary, "primary", "replica")
+func newStraddle() *script { return newStraddleAmong("primary", "replica") }
+
+func newStraddleAmong(members ...string) *script {
+	s := newScript(config.AcksPrimary, members...)
 	catalog := &origin.Catalog{Fingerprint: 1, Tables: make([]origin.Table, 1)}
 	catalog.Tables[0].Name = "trips"
 	for i := range s.samples {
 		s.samples[i].Catalog, s.samples[i].After, s.samples[i].Straddled = catalog, 100, []string{"trips"}
 	}
-	for s.source < 0 || s.stream.WritersEnded() != wal.Never || !s.ledger.Continuity.Verified(1) {
+	for s.source < 0 || s.stream.WritersEnded() != wal.Never || !s.ledger.Continuity.Verified(len(members)-1) {
 		s.now = s.now.Add(200 * time.Millisecond)
 		s.Step(s.now)
 		for i, sample := range s.samples {

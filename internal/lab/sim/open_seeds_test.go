@@ -18,6 +18,7 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 	}{
 		{"false-lost", Promotions, 17754092, falseLoss},
 		{"false-lost", Promotions, 19100247, falseLoss},
+		{"false-lost", Promotions, 31000023, falseLoss},
 	} {
 		t.Run(fmt.Sprint(bug.id, " ", bug.seed), func(t *testing.T) {
 			var broken error

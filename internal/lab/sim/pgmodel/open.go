@@ -94,3 +94,6 @@ func (m *Member) straddled(seen *origin.Catalog) bool {
 		return t.catalog.Tables[0].Version.Publication != seen.Tables[0].Version.Publication
 	})
 }
+
+// Straddled reports whether a writer is open from before the table was last published.
+func (m *Member) Straddled() bool { return m.straddled(m.tip().after.catalog) }
