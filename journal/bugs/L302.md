@@ -27,6 +27,7 @@ If a bucket went by way of a shard that has been removed, and nothing remembers 
 
 ## Still open
 No node saw both claims, and either the take compared no rows and the second release has the first one's epoch, or the second release has a lower epoch and the bucket has moved on again. The shards' records are then those of ordinary moves, in the second case by way of a removed shard.
+To judge a shard's last take as the present one is judged was weighed, and not built. A bucket that goes from A to B, C, B and D leaves the same records: A's release and C's take, with none between.
 An independent tester (a model) found a third: the bucket returns to a shard that had it, whose take or next release overwrites one of the two digests. A shard would have to keep all its takes and releases. That was not tried.
 The same tester found that a split gives the new buckets no digests, with the same result. No fix was tried, and `TestAWriteToAMovedBucketIsReportedThoughTheBucketHasBeenSplit` is expected to fail.
 A random number in each release would tell the first case, but a take that reads no row has only the receipt, which stands for a set of buckets and has no bit to spare.
@@ -34,4 +35,4 @@ A random number in each release would tell the first case, but a take that reads
 ## Test
 `TestAWriteToAMovedBucketOnARestoredShardIsReported`, `TestAWriteToAMovedBucketIsReportedThoughNoNodeSawTheRestore` and `TestAWriteToAMovedBucketIsReportedThoughAnUnseenRestoreUndidTwoMoves` fail without their fixes.
 So does `TestAWriteToAMovedBucketIsReportedThoughTheBucketHasMovedOn`.
-`TestAWriteToAMovedBucketIsReportedThoughTheTakeComparedNoRows` and `TestAWriteToAMovedBucketIsReportedThoughTheBucketHasReturned` are expected to fail.
+`TestAWriteToAMovedBucketIsReportedThoughTheTakeComparedNoRows`, `TestAWriteToAMovedBucketIsReportedThoughTwoMovesWereUndoneAndItHasMovedOn` and `TestAWriteToAMovedBucketIsReportedThoughTheBucketHasReturned` are expected to fail.

@@ -1,6 +1,6 @@
 # false-lost: A failover that lost nothing gives `LOST` (open)
 
-These seeds are only partly traced, and may have several causes. `TestSeedsOfOpenBugs` keeps 17754092, which no longer shows it, and 19100247. Seeds 17398885 and 17420138 pass too. Any of that may be only timing.
+These seeds are only partly traced, and may have several causes. `TestSeedsOfOpenBugs` keeps 17754092, which no longer shows it, 19100247 and 31000023. Seeds 17398885 and 17420138 pass too. Any of that may be only timing.
 
 | Seed | Fails at | History |
 | --- | --- | --- |
@@ -26,4 +26,4 @@ Readers' positions now [lie in their run's own log](D208.md), which moved all th
 | 20009686, 20009797, 20011414 | e1e8f7cc | A reader's token lies past its run's last record, and at or before the fork. The answering node was dead, paused or cut off through the failover. By the traces, no word of a node that had watched reached it in time, which makes this [U302](U302.md). |
 | 20011124, lists | e1e8f7cc | A primary restarts, sends its replicas a record and is cut off from them, all between two probes. That is [the last pair of the judge's alarms](../lost-limits.md#the-alarms-that-the-judge-allows), though the new run lives on. |
 | 20009368, an unseen promotion | e1e8f7cc | A reader's position is in the log of a later run that no node saw. Not traced further. |
-| 31000023, promotions | 7a6a126d | Two servers have timeline 5 from one fork. The record names the one without a recorded write, and the model's primary has it. It resembles 19100247. |
+| 31000023, promotions | 7a6a126d | With no interlock, A and B both take timeline 5 from one fork. Each keeper is cut off from one of them, so neither is named, and A acknowledges writes. A then restarts as a standby, which leaves B the only primary. B is named and lacks those writes, so their sessions get `LOST`. The model counts them as kept, since A is about to be promoted again. Had it not been, the keepers would have heard the same and `LOST` would be right. |

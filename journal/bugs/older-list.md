@@ -1,7 +1,8 @@
 # older-list: A replica's slot vouched for writers that only its promotion had ended
 
 ## Found by
-The simulator, in seed 21005153 of `TestRandomFaultsWithLookups/overload`, once in about 200,000 histories. That seed fails at e1e8f7cc too. It was not tried on real servers.
+The simulator, in seed 21005153 of `TestRandomFaultsWithLookups/overload`, once in about 200,000 histories. That seed fails at e1e8f7cc too.
+An independent tester (a model) then showed it on real servers, 3 times of 3 at e1e8f7cc. With the fix, the answer was right 4 times of 4.
 
 ## How it showed
 A look-up gave a session an absence from before a commit that the session's own write had followed.
@@ -19,4 +20,6 @@ To let no replica's slot end it also mended the seed, but could have kept a tabl
 Such a doubt lasts one probe more. It was not timed.
 
 ## Test
-`TestASlotFromBeforeTheCatalogHasNotWaitedForItsWriters` now also demands that probe, and fails without the fix.
+`TestASlotOnAReplicaThatIsPromotedOnTheSideDoesNotEndOldWriters` is the seed's history. Without the fix it gave stale reads in 30 seeds of 30, and with it in none of 200.
+`TestAReplicasSlotEndsOldWritersOnlyOnceThatRunHasAnsweredAgain` has a case for the member, the run, the later probe and the history. Each fails with its condition taken out.
+`TestThePrimarysSlotEndsOldWritersAtOnce` fails if the primary must answer again too.

@@ -1,0 +1,23 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/knownbug"
+)
+
+func TestAWriteToAMovedBucketIsReportedThoughTwoMovesWereUndoneAndItHasMovedOn(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, layout{shards: 3, settings: "routing: {by: modulo, buckets: 6}"})
+	old, between, owner := c.shards[0], c.shards[1], c.shards[2]
+	restore := old.snapshot(old.Primary())
+	between.exec(old.release("{3}"))
+	between.exec(old.release("{0}"))
+	owner.exec(between.release("{0}"))
+	restore()
+	loser := c.tokenOf(old.Primary(), 6, 1)
+	old.release("{0, 3}")
+	c.start(1)
+	c.follows("trips:6", tripRow(6, 0))
+	knownbug.Expect(t, "L302", c.untold(c.resume(loser), "trips:6"))
+}
