@@ -82,7 +82,7 @@ func newSite(t *testing.T, image, values string) *site {
 		"freshet":     {"read": "r1", "read2": "r2", "peer": "p1", "peer2": "p2", "admin": "a1", "database": "d1"},
 		"freshet-tls": {"tls.crt": string(cert), "tls.key": string(key), "ca.crt": string(cert)},
 	}
-	shard := pgtest.Start(t, pgtest.Options{Replicas: 2})
+	shard := pgtest.StartWithAutovacuum(t, pgtest.Options{Replicas: 2})
 	s.primary = shard.Primary()
 	pgtest.Exec(t, s.primary, fmt.Sprintf(`CREATE TABLE trips (id bigint PRIMARY KEY, rev bigint);
 		INSERT INTO trips SELECT id, 0 FROM generate_series(0, %d) id`, trips-1))

@@ -75,7 +75,7 @@ type listing struct{ name, url, fillURL string }
 func (c *tier) addShard(l layout) *shard {
 	c.Helper()
 	l.store.Number = len(c.shards)
-	s := &shard{Shard: pgtest.Start(c.T, l.store), t: c.T, number: len(c.shards), audit: pgproxy.NewAudit("trips")}
+	s := &shard{Shard: pgtest.StartWithAutovacuum(c.T, l.store), t: c.T, number: len(c.shards), audit: pgproxy.NewAudit("trips")}
 	for _, m := range s.Members {
 		addr := m.Addr
 		if l.watched {

@@ -2,6 +2,7 @@
 package pgtest
 
 import (
+	"maps"
 	"os"
 	"testing"
 
@@ -13,8 +14,18 @@ import (
 // Options describe the shard. The zero value is a lone primary.
 type Options = pgshard.Options
 
-// Start returns a new shard. Without PostgreSQL the test fails, since a skip would look like a pass.
+// Start returns a new shard, which commits and locks only what its test tells it to.
+// Autovacuum would do both within a minute, and so only in a run that is slow by chance.
 func Start(t testing.TB, opts Options) *pgshard.Shard {
+	t.Helper()
+	settings := map[string]string{"autovacuum": "off"}
+	maps.Copy(settings, opts.Settings)
+	opts.Settings = settings
+	return StartWithAutovacuum(t, opts)
+}
+
+// StartWithAutovacuum is for a test of whole nodes. Without PostgreSQL the test fails, since a skip would look like a pass.
+func StartWithAutovacuum(t testing.TB, opts Options) *pgshard.Shard {
 	t.Helper()
 	shard, err := pgshard.Start(t.Context(), opts)
 	if err != nil {
