@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/token"
 )
@@ -61,13 +62,31 @@ func (ps *primaries) standing(ctx context.Context, part token.Part, key string, 
 // seizedSince reports whether a key's bucket has come to a part's shard since the part, and may ever have been seized. It may have left with the part's write, and come back without.
 func (ps *primaries) seizedSince(ctx context.Context, part token.Part, key string, owner run) bool {
 	claim := owner.routes.place(key).claim
-	return claim.Epoch > part.Epoch && slices.ContainsFunc(ps.shards, func(p *primary) bool {
+	return claim.Epoch > part.Epoch && ps.everSeized(ctx, owner, []origin.Claim{claim})
+}
+
+// mayHaveLostABucket reports whether one that has left or reached a shard since an epoch may have been seized, or still awaits its take.
+func (ps *primaries) mayHaveLostABucket(ctx context.Context, r run, since keyspace.Epoch) bool {
+	if since >= r.epoch {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, spare(ctx, shortWait))
+	defer cancel()
+	moved := slices.DeleteFunc(slices.Clone(r.routes.moves.Claims), func(c origin.Claim) bool { return c.Epoch <= since })
+	return ps.everSeized(ctx, r, moved) || slices.ContainsFunc(moved, func(c origin.Claim) bool {
+		return !slices.ContainsFunc(ps.shards, func(p *primary) bool { return p.runs.last().routes.placeOf(c.Bucket).here })
+	})
+}
+
+// everSeized reports whether some shard may ever have seized the bucket of one of a shard's claims.
+func (ps *primaries) everSeized(ctx context.Context, owner run, claims []origin.Claim) bool {
+	return slices.ContainsFunc(ps.shards, func(p *primary) bool {
 		known, err := p.runs.last(), error(nil)
 		// Only a word from after the owner's can rule that out.
 		if p.shard != int(owner.routes.shard) && known.at.Before(owner.routes.at) {
 			known, err = p.present(ctx)
 		}
-		return err != nil || slices.Contains(known.routes.seized, claim.Bucket)
+		return err != nil || slices.ContainsFunc(claims, func(c origin.Claim) bool { return slices.Contains(known.routes.seized, c.Bucket) })
 	})
 }
 

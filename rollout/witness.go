@@ -59,15 +59,24 @@ func (s *session) witnessed(ctx context.Context, key string, query func(strayRep
 	if err = cmp.Or(err, p.alone()); err != nil {
 		return s.witnessByNodes(ctx, key, parts, err)
 	}
+	replaced := func(part token.Part) bool { return part.Shard == present.routes.shard && !present.disowns(part) }
+	// A witness of this epoch does not say that the session read before a bucket changed hands.
+	for _, part := range parts {
+		if part.Queried() && replaced(part) && s.primaries.mayHaveLostABucket(ctx, present, part.Epoch) {
+			elder := present.witness()
+			elder.Epoch = part.Epoch
+			s.witnesses = append(s.witnesses, elder)
+		}
+	}
 	crowded := len(parts) > manyParts
 	s.drop(slices.DeleteFunc(parts, func(part token.Part) bool {
-		replaced := part.Shard == present.routes.shard && !present.disowns(part)
-		return !part.Queried() || !replaced && !s.outlasted(ctx, key, part) && (!crowded || !s.overstayed(part))
+		return !part.Queried() || !replaced(part) && !s.outlasted(ctx, key, part) && (!crowded || !s.overstayed(part))
 	}))
 	if present.holdsOnlyADump() {
+		s.witnesses = nil
 		return nil
 	}
-	if s.witnesses = []token.Part{present.witness()}; present.hasHistory && s.client.Stats().Nodes == 0 {
+	if s.witnesses = append(s.witnesses, present.witness()); present.hasHistory && s.client.Stats().Nodes == 0 {
 		p.record(ctx, present)
 	}
 	return nil

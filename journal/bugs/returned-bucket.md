@@ -1,4 +1,4 @@
-# returned-bucket: `rollout` missed a seizure once the bucket had come back (open for a reader that queries another key first)
+# returned-bucket: `rollout` missed a seizure once the bucket had come back
 
 ## Found by
 A model, by reading beside [H508](H508.md).
@@ -16,13 +16,13 @@ It does not if it took the key's bucket after that part, and some shard has ever
 
 The next version believed what a silent shard had said before its seizure (Y606, the same tester). Each is now asked again.
 
-## Still open
-A shard has one witness in a token. A query of any key there replaces it with one of the present epoch, which no longer says that the session read before the bucket left. That should hold whether or not the bucket returns; only a return was run.
-To keep the old one as well would do, but it has no point at which to leave the token. That was not tried.
+A query of any other key there still replaced the shard's witness with one of the present epoch, which no longer said that the session had read before the bucket left.
+A witness of the old epoch now stays beside it, until each bucket that has moved since has an owner, and no shard has ever seized one of them. Tokens can hold both since [H702](H702.md).
 
 ## Cost
 At a share of 0 with no node, a bucket that was ever seized gives `ErrWriteLost` once to a session with an earlier part of its new shard. So does any moved bucket while another shard is silent. If the seizing shard has been removed, only nodes can know.
+During a move, and after a seizure until its report, a session has two witnesses of that shard.
 
 ## Test
 `TestWithNoNodeASeizureIsReportedAfterItsBucketHasReturned`, `TestWithNoNodeASilentShardsOldWordHidesNoSeizure` and `TestWithNoNodeMovesFromALaterEpochAreNoLoss`.
-`TestAReaderHearsOfASeizureAfterAQueryOfAnotherBucket` is expected to fail.
+`TestAReaderHearsOfASeizureAfterAQueryOfAnotherBucket`, which failed until the old witness stayed, `TestAReaderHearsOfASeizureThoughItQueriedBetweenThatAndTheRelease` and `TestAWitnessFromBeforeACleanMoveLeavesTheToken`.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/freshet/freshet"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/rollout"
 )
 
@@ -99,21 +98,7 @@ func TestAReaderHearsOfASeizureAfterAQueryOfAnotherBucket(t *testing.T) {
 	t.Parallel()
 	a := withNoNode(t, layout{shards: 2, settings: fourBuckets})
 	away, home := a.shards[0], a.shards[1]
-	session, err := a.gone.ResumeSession(a.sessions(home, 2)[1])
-	check(t, err)
+	held := a.sessions(home, 2)[1]
 	seizeAndReturn(home, away)
-	reads, err := rollout.New(a.gone, rollout.Options{Primaries: []rollout.Primary{
-		rollout.On(applicationOn(t, away.Primary()).QueryRow), rollout.On(applicationOn(t, home.Primary()).QueryRow),
-	}})
-	check(t, err)
-	eventually(t, func() error {
-		_, err := rollout.Get(freshet.WithSession(t.Context(), session), reads, "trips:3", func(context.Context) (*busyTrip, error) { return new(busyTrip), nil })
-		return err
-	})
-	var got string
-	eventually(t, func() (err error) {
-		got, _, err = a.read(home, session.Token())
-		return err
-	})
-	knownbug.Expect(t, "returned-bucket", complain(got == "lost", "it had seen version 2, and got %s", got))
+	a.gets(home, "lost 1 1", a.queriesAnotherBucket(held))
 }

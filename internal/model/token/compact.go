@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+
+	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
 // MaxParts is the most that Compact may leave of a token for a store of so many shards. A session
@@ -14,17 +16,18 @@ func MaxParts(shards int) int { return 128 + 16*shards }
 // CompactBytes it trades keys for whole shards, where that saves the most first.
 //
 // Parts of different stores, databases, timelines or incarnations never merge: only a node knows how those compare.
+// Nor do a log's oldest and newest epoch: one tells a node of the seizures since, and the other of the moves before.
 func Compact(parts []Part) []Part {
 	if len(parts) < 2 {
 		return parts
 	}
 	slices.SortFunc(parts, func(a, b Part) int {
-		if order := compareLogs(&a, &b); order != 0 {
+		if order := compareEras(&a, &b); order != 0 {
 			return order
 		}
 		return bytes.Compare(a.Key, b.Key)
 	})
-	if parts = dropCovered(parts); surelyShort(parts) {
+	if parts = dropCovered(foldEpochs(parts)); surelyShort(parts) {
 		return parts
 	}
 	for excess := length(parts) - CompactBytes; excess > 0; {
@@ -37,12 +40,34 @@ func Compact(parts []Part) []Part {
 	return parts
 }
 
-// foldLogs makes one part of each log that has count of them, for as long as there is an excess,
+// foldEpochs makes two parts of each log that has more epochs than that, so that no number of moves lets a token grow.
+func foldEpochs(parts []Part) []Part {
+	kept := parts[:0]
+	for len(parts) > 0 {
+		log := leading(parts, sameLog)
+		parts = parts[len(log):]
+		oldest, newest := log[0], log[len(log)-1]
+		if !slices.ContainsFunc(log, func(p Part) bool { return p.era() != oldest.era() && p.era() != newest.era() }) {
+			kept = append(kept, log...)
+			continue
+		}
+		for _, part := range log {
+			if newest.raise(part); part.Epoch < newest.Epoch {
+				oldest.Position.LSN = max(oldest.Position.LSN, part.Position.LSN)
+			}
+		}
+		oldest.Key, newest.Key = nil, nil
+		kept = append(kept, oldest, newest)
+	}
+	return kept
+}
+
+// foldLogs makes one part of each era that has count of them, for as long as there is an excess,
 // and returns what is left of that. A pass for each log would take milliseconds on an odd token.
 func foldLogs(parts []Part, count, excess int) ([]Part, int) {
 	kept := parts[:0]
 	for len(parts) > 0 {
-		log := firstLog(parts)
+		log := leading(parts, sameEra)
 		if parts = parts[len(log):]; len(log) == count && excess > 0 {
 			excess -= length(log)
 			for _, part := range log[1:] {
@@ -56,13 +81,13 @@ func foldLogs(parts []Part, count, excess int) ([]Part, int) {
 	return kept, excess
 }
 
-// dropCovered relies on the order: in each log, the shard's part comes before those of keys.
+// dropCovered relies on the order: in each era, the shard's part comes before those of keys.
 func dropCovered(parts []Part) []Part {
 	kept := parts[:0]
-	first := 0 // where in kept the current log starts
+	first := 0 // where in kept the current era starts
 	for _, part := range parts {
 		switch last := len(kept) - 1; {
-		case last < 0 || !sameLog(kept[last], part):
+		case last < 0 || !sameEra(kept[last], part):
 			first = len(kept)
 			kept = append(kept, part)
 		case bytes.Equal(kept[last].Key, part.Key):
@@ -96,24 +121,36 @@ func compareLogs(a, b *Part) int {
 
 func sameLog(a, b Part) bool { return compareLogs(&a, &b) == 0 }
 
+// An era is one epoch of one log. An open part is never lost, so of its epochs only the highest matters.
+func (p *Part) era() keyspace.Epoch {
+	if p.Open() {
+		return 0
+	}
+	return p.Epoch
+}
+
+func compareEras(a, b *Part) int { return cmp.Or(compareLogs(a, b), cmp.Compare(a.era(), b.era())) }
+
+func sameEra(a, b Part) bool { return compareEras(&a, &b) == 0 }
+
 func (p *Part) raise(to Part) {
 	p.Epoch = max(p.Epoch, to.Epoch)
 	p.Position.LSN = max(p.Position.LSN, to.Position.LSN)
 }
 
-// firstLog returns the leading parts that are of one log.
-func firstLog(parts []Part) []Part {
+// leading returns the first parts that are alike.
+func leading(parts []Part, alike func(a, b Part) bool) []Part {
 	end := 1
-	for end < len(parts) && sameLog(parts[0], parts[end]) {
+	for end < len(parts) && alike(parts[0], parts[end]) {
 		end++
 	}
 	return parts[:end]
 }
 
-// longestLog returns the most parts that any log has.
+// longestLog returns the most parts that any era has.
 func longestLog(parts []Part) (most int) {
 	for len(parts) > 0 {
-		count := len(firstLog(parts))
+		count := len(leading(parts, sameEra))
 		most, parts = max(most, count), parts[count:]
 	}
 	return most

@@ -17,7 +17,6 @@ const reported = CaughtUp + 1
 
 // reportOf returns the incarnation of a part's note.
 func reportOf(part Part) Incarnation {
-	part.Epoch = 0 // Merging may raise it.
 	digest := Incarnation(xxhash.Sum64(part.appendTo(nil)) % (1 << (incarnationBits - sourceBits)))
 	return IncarnationOf(0) | digest<<sourceBits | Incarnation(reported)
 }
@@ -28,7 +27,7 @@ func (h *holdings) noteReported(sent string, next []byte) {
 	after, _ := Parse(nil, next)
 	for _, part := range before {
 		// The note is for the position under any key, unless the token still has it under one.
-		if !slices.ContainsFunc(after, func(kept Part) bool { return sameLog(kept, part) && kept.Position == part.Position }) {
+		if !slices.ContainsFunc(after, func(kept Part) bool { return sameEra(kept, part) && kept.Position == part.Position }) {
 			part.Key = nil
 		}
 		if name := reportOf(part); !part.Open() && !slices.ContainsFunc(after, func(kept Part) bool { return reportOf(kept) == name }) {
