@@ -24,15 +24,16 @@ binary:
 postgres: binary
 	@scripts/get-postgres bin/freshet
 
-# Each package's tests already run on all cores, many with servers of their own.
+# Many tests have servers of their own, so together the packages run about one test for each core.
 PACKAGES_AT_ONCE ?= $(shell n=$$(nproc); echo $$((n < 3 ? n : 3)))
+TESTS_AT_ONCE ?= $(shell n=$$(nproc); echo $$((n < 6 ? 2 : n / 3)))
 # An end-to-end test runs up to a dozen processes.
 CLUSTERS_AT_ONCE ?= $(shell n=$$(nproc); echo $$((n < 4 ? 2 : n / 2)))
 
 # TESTFLAGS=-race adds the race detector, under which the simulator tries a twentieth of its seeds, so it then runs twice.
 # The simulator and the last two packages fill the machine, or need it to keep time, so they take turns.
 test: postgres
-	$(GO) test -p $(PACKAGES_AT_ONCE) -timeout 60m $(TESTFLAGS) $$($(GO) list ./... | grep -Ev '/(lab/sim|lab/bench|test/e2e)$$')
+	$(GO) test -p $(PACKAGES_AT_ONCE) -parallel $(TESTS_AT_ONCE) -timeout 60m $(TESTFLAGS) $$($(GO) list ./... | grep -Ev '/(lab/sim|lab/bench|test/e2e)$$')
 	$(GO) test -C test/audit $(TESTFLAGS) ./...
 	$(GO) test -timeout 60m $(TESTFLAGS) ./internal/lab/sim
 ifneq ($(filter -race,$(TESTFLAGS)),)

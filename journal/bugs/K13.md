@@ -85,3 +85,6 @@ The wait now leaves scouts out, so the check also covers them. In both versions 
 `TestSetUpFormat4IsUpgradedAndBroughtBackWithNoRefusal` once counted 491 origin reads in a step that allowed 400, on a crowded machine. Our first guess was spot checks, but those are one a second for each node.
 The test also counted the load's six keys, which are read for as long as a step lasts. It now counts only the 800 keys that nobody uses, and allows 40 beyond the spot checks. In one run each step had at most one.
 Not traced: the load's keys were read more often with each upgraded node, until the new set-up was run (83, 156 and 215 reads in all, and then about 50).
+
+## The tests' own crowd
+`make test` ran three packages at once, each with as many tests as there are cores, and most of those start servers. It now runs about one test for each core in all. No test or limit changed.

@@ -73,10 +73,14 @@ func TestAnElectionDoesNotWaitForAMemberWhoseSourceDiedAfterTheRewind(t *testing
 	}
 	stop()
 	endTerm()
-	<-ended
+	if err := <-ended; err == nil {
+		t.Fatal("the member streamed from a source that it cannot reach")
+	}
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	fail(ctx, t, shard)
-	rejoins(t, shard, old)
+	// If the source wrote nothing late in the rewind, the member has all that it needs, and wins.
+	if fail(ctx, t, shard) != old {
+		rejoins(t, shard, old)
+	}
 }

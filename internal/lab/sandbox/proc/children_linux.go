@@ -2,6 +2,7 @@ package proc
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -47,4 +48,10 @@ func scanForChildren(parent int) []int {
 		}
 	}
 	return pids
+}
+
+// awaitStop returns once a child that was sent SIGSTOP has stopped or ended. It first finishes any fork that it has begun.
+func awaitStop(pid int) {
+	for errors.Is(unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil), unix.EINTR) {
+	}
 }

@@ -15,3 +15,6 @@ func children(parent int) []int {
 
 // adoptOrphans leaves orphans to the system, which reaps them.
 func adoptOrphans() {}
+
+// awaitStop relies on the time that children takes to start pgrep.
+func awaitStop(int) {}

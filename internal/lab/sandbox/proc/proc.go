@@ -127,6 +127,7 @@ func (p *Process) freeze() {
 	}
 	// The parent stops first, so that it neither forks nor reaps while its children are listed.
 	p.Signal(syscall.SIGSTOP)
+	awaitStop(p.PID())
 	p.frozen = append(children(p.PID()), p.PID())
 	watchdog.watch(p, p.frozen)
 	signalAll(p.frozen, syscall.SIGSTOP)
