@@ -69,6 +69,17 @@ BEGIN
 END
 $$;
 
+-- Fails a query whose name for a table has led to another. Given a constant, it does so before the planner comes to that one's indexes.
+CREATE OR REPLACE FUNCTION freshet.is_row_of(relation regclass, sample anyelement) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND reltype = pg_typeof(sample)) THEN
+    RAISE 'another transaction has renamed %; run this one again', relation USING ERRCODE = 'serialization_failure';
+  END IF;
+  RETURN true;
+END
+$$;
+
 -- Returns a view of a table's rows, for a caller that will undo it. Unlike the table's name, it cannot be taken by a rename of the schema.
 CREATE OR REPLACE FUNCTION freshet.view_of(relation regclass, source text) RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -90,7 +101,7 @@ DROP FUNCTION IF EXISTS freshet.ask_owner(oid, text) CASCADE;
 CREATE OR REPLACE FUNCTION freshet.ask_owner(relation regclass, query text) RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET row_security = off SET constraint_exclusion = off SET array_nulls = on AS $$
 DECLARE
-  over   CONSTANT text := 'WITH t AS (TABLE %s) %s';
+  over   CONSTANT text := 'WITH t AS (SELECT * FROM %s) %s';
   class  pg_class := (SELECT c FROM pg_class c WHERE oid = relation);
   source text     := concat(CASE class.relkind WHEN 'r' THEN 'ONLY ' END, relation);
   -- Whether the schema's owner could gain by putting another table in this one's place.
@@ -102,10 +113,11 @@ BEGIN
   IF NOT has_schema_privilege('freshet', 'CREATE') OR current_setting('transaction_read_only')::boolean
       OR NOT freshet.outranks_owner(relation) AND (class.relkind NOT IN ('r', 'p') OR NOT exposed) THEN
     PERFORM freshet.require_readable(relation);
-    EXECUTE format(over, source, query) INTO value;
+    EXECUTE format(over, format('%s r WHERE freshet.is_row_of(%L, CASE WHEN false THEN r.* END)', source, relation::oid), query) INTO value;
     RETURN value;
-  ELSIF NOT freshet.outranks_owner(relation) THEN
-    source := freshet.view_of(relation, source);
+  END IF;
+  source := freshet.view_of(relation, source);
+  IF NOT freshet.outranks_owner(relation) THEN
     PERFORM freshet.refuse_foreign_code(relation, current_user);
     EXECUTE format('SELECT freshet.answer((%s))', format(over, source, query));
   END IF;
@@ -115,10 +127,8 @@ BEGIN
     EXECUTE format('GRANT EXECUTE ON FUNCTION %s TO PUBLIC', closed);
   END LOOP;
   -- Policies go by a view's owner, and code still runs as its reader.
-  IF class.relforcerowsecurity AND NOT row_security_active(relation) THEN
-    source := freshet.view_of(relation, source);
-    PERFORM freshet.run_quietly(format('GRANT SELECT ON %s TO %s', source, class.relowner::regrole));
-  END IF;
+  PERFORM freshet.run_quietly(format('GRANT SELECT ON %1$s TO %2$s; ALTER VIEW %1$s SET (security_invoker = %3$L)',
+    source, class.relowner::regrole, NOT class.relforcerowsecurity OR row_security_active(relation)));
   IF pg_has_role(class.relowner, 'SET') THEN
     PERFORM freshet.evaluate_as_owner(relation, format('freshet.answer((%s))', format(over, source, query)));
   ELSE
