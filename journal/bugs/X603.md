@@ -1,4 +1,4 @@
-# X603: No `LOST` after a restore of all data with triggers off (partly open)
+# X603: No `LOST` after a restore of all data with triggers off
 
 ## Found by
 An independent tester (a model), on real processes. [H605](H605.md)'s fix caused it, and it was never released.
@@ -10,14 +10,18 @@ All tables were emptied and loaded under `DISABLE TRIGGER ALL`. A writer got the
 Only a trigger told that from `pg_repack`.
 
 ## Fix
-Such a restore leaves the trigger no longer `ENABLE ALWAYS`. Nodes then go by the badge's row again, and the set-up notes a restore before it mends the trigger.
+The event trigger turns the badge's trigger on again at once, so the emptying is noted and dated as usual. Where none saw it go off, nodes refuse the tables until `freshet.publish()` notes a restore.
+
+| Way | Against it |
+| --- | --- |
+| Nodes go by the badge's row while the trigger is off | Built first. CI showed that a node which first sees the shard after the restore has no earlier row to compare with. It also gave [X605](X605.md)'s second alarm. |
+| A check constraint, which no restore turns off | Not built. To add it locks out the table's readers, and so would wait for a backup with nodes queued behind it. |
+
+A new test then showed that a running node missed the note if the tables were emptied by `DELETE`, since it looks only when the catalog changes. The note now touches the cached tables' catalog rows.
 
 ## Cost
-To turn that trigger off gives `LOST` even with no restore, and so does the next set-up.
+Emptying the badge's table waits for DDL on the cached tables. With no event triggers, turning its trigger off stops reads until `freshet.publish()`.
+If no cached table's definition, file or trigger changes either, a running node sees that only at its next whole look at the catalog, up to 5 s later.
 
 ## Test
-`TestADumpOfAllTablesDataIsReportedThoughTriggersWereOff` fails without the fix.
-
-## Still open
-A node that first sees the shard after the restore, and before the next set-up, has no earlier row to compare with. No fix was tried.
-CI showed that: the test of a running node often restored before that node's first probe. That case is now `TestSuchARestoreIsReportedByANodeThatStartsBeforeTheSetUp`, which is expected to fail, and the other begins with a read.
+`TestADumpOfAllTablesDataIsReportedThoughTriggersWereOff` failed before the first fix. `TestSuchARestoreIsReportedByANodeThatStartsBeforeTheSetUp`, `TestARestoreOfDataThatNoTriggerSawIsRefusedUntilItIsNoted` and `TestARunningNodeReportsARestoreOfDataThatOnlyDeletes` fail without the second.

@@ -143,12 +143,7 @@ func TestSuchARestoreIsReportedByANodeThatStartsBeforeTheSetUp(t *testing.T) {
 	loser := c.undoByRestoreOfData()
 	c.start(1)
 	c.follows("trips:1", reloadedTrip)
-	var broken error
-	if row, err := c.answer(c.resume(loser).Get, "trips:1"); !errors.Is(err, freshet.ErrWriteLost) {
-		check(t, err)
-		broken = fmt.Errorf("the writer got %s", row)
-	}
-	knownbug.Expect(t, "X603", broken)
+	c.isToldOnce(loser, "trips:1", reloadedTrip)
 }
 
 func TestAWriteBetweenARestoreOfDataAndTheSetUpIsKept(t *testing.T) {
@@ -159,9 +154,5 @@ func TestAWriteBetweenARestoreOfDataAndTheSetUpIsKept(t *testing.T) {
 	survivor := c.tokenOf(s.Primary(), 1, 1)
 	c.setUp(s)
 	c.start(1)
-	_, err := c.answer(c.resume(survivor).Get, "trips:1")
-	if !errors.Is(err, freshet.ErrWriteLost) {
-		check(t, err)
-	}
-	knownbug.Expect(t, "X605", err)
+	c.reads(c.resume(survivor).Get, "trips:1", tripRow(1, 1))
 }

@@ -66,7 +66,10 @@ WITH RECURSIVE
       SELECT words[4:] FROM pg_description, string_to_array(description, ' ') words
       WHERE objoid = (SELECT oid FROM pg_class WHERE relname = 'commands' AND relnamespace = to_regnamespace('freshet')) AND classoid = 'pg_class'::regclass
         AND words[1] = pg_description.xmin::text AND {{listing}} AND (words[2] <> (SELECT oid::text FROM pg_publication WHERE pubname = 'freshet')
-          OR nullif(words[3], '0') <> (SELECT oid::text FROM pg_event_trigger WHERE evtname = 'freshet')))::text[]) AS restored) b,
+          OR nullif(words[3], '0') <> (SELECT oid::text FROM pg_event_trigger WHERE evtname = 'freshet')))::text[])
+      OR r.link IS NULL AND EXISTS ( -- See freshet.misses_emptying.
+        SELECT FROM pg_trigger WHERE tgrelid = (SELECT oid FROM pg_class WHERE relname = 'badge' AND relnamespace = to_regnamespace('freshet'))
+          AND tgname = 'note_emptying' AND tgenabled <> 'A') AS restored) b,
     LATERAL (SELECT r.*, l.*, b.*) f
     UNION ALL
     SELECT 'columns', hash_record_extended(f, 0), to_json(f), NULL FROM columns f

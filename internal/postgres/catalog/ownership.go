@@ -56,9 +56,7 @@ func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership,
 		}
 		if err == nil {
 			// The set-up makes the table and its row in one transaction. An upgrade makes the table again, and keeps the row.
-			// Once a restore has turned off the trigger that would note it, each new row counts as a new table.
-			rows, err = postgres.Query(ctx, conn, `SELECT badge, CASE WHEN EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = b.tableoid AND tgname = 'note_emptying' AND tgenabled <> 'A')
-				THEN b.xmin::text ELSE b.tableoid::text END, b.xmin, b.xmin = t.xmin
+			rows, err = postgres.Query(ctx, conn, `SELECT badge, b.tableoid, b.xmin, b.xmin = t.xmin
 				FROM freshet.badge b JOIN freshet.shard s ON s.id = b.shard JOIN pg_catalog.pg_type t ON t.typrelid = b.tableoid`)
 		}
 		if err == nil && len(rows) == 1 {

@@ -35,16 +35,36 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.note_emptying() RETURNS trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM freshet.note_restore() WHERE NOT EXISTS (SELECT FROM freshet.badge);
+  PERFORM freshet.show_restore(freshet.cached_relations()) WHERE NOT EXISTS (SELECT FROM freshet.badge);
   RETURN NULL;
 END
 $$;
-DO $$
+
+-- Whether that trigger has been turned off, as pg_restore --disable-triggers does. Nodes then refuse the tables.
+CREATE OR REPLACE FUNCTION freshet.misses_emptying() RETURNS boolean LANGUAGE sql STABLE
+  RETURN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass('freshet.badge') AND tgname = 'note_emptying' AND tgenabled <> 'A');
+
+-- Turns it on again. Unless it was on until the present command, a restore may have passed unseen.
+CREATE OR REPLACE FUNCTION freshet.watch_emptying(unseen boolean) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  begun tid;
 BEGIN
-  IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'freshet.badge'::regclass AND tgname = 'note_emptying' AND tgenabled <> 'A') THEN
-    PERFORM freshet.note_restore(); -- A restore has turned it off.
+  IF freshet.misses_emptying() THEN
+    begun := freshet.begin_mending();
+    ALTER TABLE freshet.badge ENABLE ALWAYS TRIGGER note_emptying;
+    PERFORM freshet.show_restore(freshet.cached_relations()) WHERE unseen;
+    PERFORM freshet.end_mending(begun);
   END IF;
 END
 $$;
-CREATE OR REPLACE TRIGGER note_emptying AFTER DELETE OR TRUNCATE ON freshet.badge EXECUTE FUNCTION freshet.note_emptying();
-ALTER TABLE freshet.badge ENABLE ALWAYS TRIGGER note_emptying;
+
+-- One that is off is left for the script's call of freshet.publish.
+DO $$
+BEGIN
+  IF NOT freshet.misses_emptying() THEN
+    CREATE OR REPLACE TRIGGER note_emptying AFTER DELETE OR TRUNCATE ON freshet.badge EXECUTE FUNCTION freshet.note_emptying();
+    ALTER TABLE freshet.badge ENABLE ALWAYS TRIGGER note_emptying;
+  END IF;
+END
+$$;

@@ -323,6 +323,7 @@ BEGIN
     RETURN;
   END IF;
   PERFORM freshet.note_holders() WHERE tag IN ('ALTER SCHEMA', 'ALTER TABLE');
+  PERFORM set_config('freshet.missed_emptying', freshet.misses_emptying()::text, true) WHERE tag = 'ALTER TABLE';
   IF tag = 'ALTER SCHEMA' THEN
     PERFORM freshet.note_schemas();
     RETURN;

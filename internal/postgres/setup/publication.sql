@@ -80,6 +80,7 @@ BEGIN
   PERFORM freshet.mend_publication(among);
   PERFORM freshet.list_partitions(among, among IS NULL);
   PERFORM freshet.renew_birthmarks(among);
+  PERFORM freshet.watch_emptying(true) WHERE among IS NULL;
   -- Each step may have waited for another migration.
   PERFORM freshet.require_present(coalesce(among, freshet.cached_relations()));
   PERFORM freshet.end_mending(begun);

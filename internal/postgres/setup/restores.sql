@@ -90,9 +90,11 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
   IF tag ^@ 'ALTER' THEN
     PERFORM freshet.follow_renames();
+    PERFORM freshet.watch_emptying(current_setting('freshet.missed_emptying', true) IS DISTINCT FROM 'false')
+    WHERE tag = 'ALTER TABLE' AND EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE (classid, objid) = ('pg_class'::regclass, to_regclass('freshet.badge')));
   ELSE
     PERFORM freshet.follow_creation(objid) FROM pg_event_trigger_ddl_commands()
-    WHERE classid = 'pg_class'::regclass AND object_type IN ('table', 'foreign table') AND NOT command_tag ^@ 'ALTER' AND schema_name <> 'pg_temp';
+    WHERE classid = 'pg_class'::regclass AND object_type IN ('table', 'foreign table') AND command_tag ~ '^(CREATE|SELECT INTO)' AND schema_name <> 'pg_temp';
   END IF;
   IF NOT freshet.runs_a_dump() THEN
     RETURN;
@@ -128,6 +130,15 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', part);
   EXECUTE format('GRANT SELECT ON %s TO %s', part, (SELECT relowner::regrole FROM pg_class WHERE oid = part));
+END
+$$;
+
+-- Notes a restore of some cached tables, which nodes would not look for if their catalog stayed the same.
+CREATE OR REPLACE FUNCTION freshet.show_restore(restored oid[]) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM freshet.show_change(oid) FROM pg_class WHERE oid = ANY (restored) AND relkind IN ('r', 'p') AND pg_has_role(relowner, 'USAGE');
+  PERFORM freshet.note_restore();
 END
 $$;
 
@@ -183,8 +194,7 @@ BEGIN
     RETURN;
   END IF;
   restored := ARRAY(SELECT cached FROM unnest(freshet.cached_relations()) cached WHERE cached::text <> ALL (roll.words[4:]));
-  PERFORM freshet.show_change(oid) FROM pg_class WHERE oid = ANY (restored) AND relkind IN ('r', 'p') AND pg_has_role(relowner, 'USAGE');
-  PERFORM freshet.note_restore() WHERE restored <> '{}';
+  PERFORM freshet.show_restore(restored) WHERE restored <> '{}';
   PERFORM freshet.call_roll();
 END
 $$;
