@@ -42,7 +42,7 @@ func TestAFailoverWithNoPromotionIsAdmittedAndItsLossReported(t *testing.T) {
 	c := prepare(t, layout{store: pgtest.Options{Replicas: 1, Async: true}})
 	s := c.sealed(2)
 	old, successor := s.Members[0], s.Members[1]
-	check(t, successor.Stop(t.Context()))
+	s.redirect(successor, nil) // It goes on answering. One that was silent for 2 s of writes would need the operator's word.
 	lost := c.tokenOf(old, 2, 1)
 	c.follows("trips:2", tripRow(2, 1))
 	old.Kill()

@@ -17,6 +17,16 @@ import (
 var loneNodeAndPair = layout{store: pgtest.Options{Replicas: 1, Async: true}}.with(tripsSchema+
 	"CREATE TABLE riders (id int PRIMARY KEY); INSERT INTO riders VALUES (1); CREATE TABLE jobs (id int)", "trips, riders")
 
+// streamFromTheReplica ends any stream from the primary. A lone node takes that if the replica is slow to answer at first, and then keeps it.
+func (s *shard) streamFromTheReplica() {
+	s.t.Helper()
+	eventually(s.t, func() error {
+		ended := pgtest.Value[int](s.t, s.Primary(), "SELECT count(pg_terminate_backend(pid))"+drillStreams)
+		streams := pgtest.Value[bool](s.t, s.Replicas()[0], "SELECT count(*) > 0"+drillStreams+" AND state = 'streaming'")
+		return complain(ended == 0 && streams, "the node does not stream from the replica")
+	})
+}
+
 // retireReplica marks the replica out and stops it. It returns once the node says that a transaction holds up its next stream.
 func (c *tier) retireReplica(s *shard) {
 	c.Helper()
@@ -33,7 +43,7 @@ func TestAPrimaryWithoutReplicasOrAStreamServesBesideAnOpenTransaction(t *testin
 	t.Parallel()
 	c := deploy(t, loneNodeAndPair)
 	s := c.shards[0]
-	s.streamed(s.Replicas())
+	s.streamFromTheReplica()
 	job := pgtest.Connect(t, s.Primary().DSN).PgConn()
 	check(t, job.Exec(t.Context(), "BEGIN; INSERT INTO jobs VALUES (1); INSERT INTO riders VALUES (2)").Close())
 	c.retireReplica(s)
@@ -55,7 +65,7 @@ func TestAPrimaryWithoutReplicasOrAStreamServesBesideAnOpenTransaction(t *testin
 // it to that point. It returns a session that has read the commit from the replica, and the backend.
 func (c *tier) stallCommit(s *shard) (*freshet.Session, []int) {
 	t := c.T
-	s.streamed(s.Replicas())
+	s.streamFromTheReplica()
 	s.set(s.Primary(), "synchronous_standby_names", "nobody")
 	s.exec("CHECKPOINT") // the checkpointer is what turns waiting on
 	writer := pgtest.Connect(t, s.Primary().DSN).PgConn()
@@ -153,7 +163,7 @@ func TestAPrimaryWithoutReplicasOrAStreamServesBesideALockOnAnotherTable(t *test
 	t.Parallel()
 	c := deploy(t, loneNodeAndPair)
 	s := c.shards[0]
-	s.streamed(s.Replicas())
+	s.streamFromTheReplica()
 	job := pgtest.Connect(t, s.Primary().DSN).PgConn()
 	check(t, job.Exec(t.Context(), "BEGIN; TRUNCATE riders").Close())
 	c.retireReplica(s)
