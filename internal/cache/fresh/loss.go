@@ -72,11 +72,15 @@ func (t *session) mayHaveBeenThere(l *Layout, part *token.Part, f fate) bool {
 		}
 	}
 	r := l.Route(bucket)
-	if r == nil || r.Epoch <= origin.FirstEpoch {
-		return false // It has never moved.
+	if r == nil || r.Epoch < origin.FirstEpoch {
+		return false // It cannot move.
+	} else if r.Epoch == origin.FirstEpoch {
+		// It has never moved, unless both shards were restored to before that. A shard that the node has not heard shows nothing.
+		undone := behind && l.Epoch(part.Shard) != 0 || t.names(part)
+		return f >= doubtful && part.Epoch > origin.FirstEpoch && undone
 	}
 	// The log that had the take may be lost, and the move abandoned since. Later claims have then left no trace of it.
-	return behind || f >= doubtful && (len(part.Key) > 0 || part.Epoch > origin.FirstEpoch || l.Owners.Buckets[bucket].Latest.Shard == part.Shard)
+	return behind || f >= doubtful && (len(part.Key) > 0 || part.Epoch > origin.FirstEpoch || l.seenOf(bucket).Latest.Shard == part.Shard)
 }
 
 // meets reports whether some part has this fate for the read, or a worse one.

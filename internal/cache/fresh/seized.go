@@ -116,17 +116,20 @@ func (l *Layout) noteSeizures(routes []Route) {
 	}
 }
 
-// seizure returns a bucket's last claim that may have left writes behind, or zero.
-func (l *Layout) seizure(bucket keyspace.Bucket) origin.Tenure {
+// seenOf returns what has been seen of a bucket's claims. A reference table's has none, nor has one that a split has just made.
+func (l *Layout) seenOf(bucket keyspace.Bucket) origin.Owner {
 	if int(bucket) < len(l.Owners.Buckets) {
-		return l.Owners.Buckets[bucket].Unearned()
+		return l.Owners.Buckets[bucket]
 	}
-	return origin.Tenure{}
+	return origin.Owner{}
 }
+
+// seizure returns a bucket's last claim that may have left writes behind, or zero.
+func (l *Layout) seizure(bucket keyspace.Bucket) origin.Tenure { return l.seenOf(bucket).Unearned() }
 
 // seizedBelow returns the epoch below which a listed shard's parts may be of writes that the seizure of a bucket left behind.
 func (l *Layout) seizedBelow(id keyspace.Shard, bucket keyspace.Bucket) keyspace.Epoch {
-	seizure := l.Owners.Buckets[bucket].UnearnedBesides(id)
+	seizure := l.seenOf(bucket).UnearnedBesides(id)
 	claim, had := l.Facts[id].Ownership.Claim(bucket)
 	switch {
 	case claim.Epoch > seizure.Epoch: // It has had the bucket since.
@@ -180,7 +183,7 @@ func (l *Layout) leftOnRemoved(part *token.Part, key []byte) bool {
 		if !slices.Contains(l.seizures.buckets, bucket) {
 			return false
 		}
-		seized := l.Owners.Buckets[bucket].Seized.Epoch
+		seized := l.seenOf(bucket).Seized.Epoch
 		return seized != 0 && (account == nil || !account.Emptied || part.Epoch < seized) || l.untaken(part, bucket)
 	}
 	if bucket, known := l.bucketFor(part, key); known {
@@ -191,7 +194,7 @@ func (l *Layout) leftOnRemoved(part *token.Part, key []byte) bool {
 
 // untaken reports whether a part's shard has since released a bucket, and its owner's claim does not follow from that release.
 func (l *Layout) untaken(part *token.Part, bucket keyspace.Bucket) bool {
-	release, r := l.Owners.Buckets[bucket].Released, l.Route(bucket)
+	release, r := l.seenOf(bucket).Released, l.Route(bucket)
 	return r != nil && release.Shard == part.Shard && part.Epoch < release.Epoch && r.Epoch <= release.Epoch
 }
 

@@ -180,7 +180,7 @@ func (t *session) settle(l *Layout, v *View, covered wal.LSN) {
 		t.changed = true
 		if f == familiar && at.Timeline == part.Position.Timeline {
 			part.Lower(at.LSN)
-		} else if v.place(part, at); at.LSN <= v.Settled {
+		} else if v.place(part, at); at.LSN <= v.Settled && !l.leftBehind(part, nil) {
 			// A node that knows no incarnation could not tell that from the part later.
 			t.parts = slices.Delete(t.parts, i, i+1)
 		}
