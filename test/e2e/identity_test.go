@@ -64,6 +64,7 @@ func TestAReplicasAddressIsFollowedToAnotherServer(t *testing.T) {
 	successor := s.Members[2]
 	replica.Store(successor)
 	s.await(successor, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'freshet:n0:probe')")
+	c.awaitProbed(successor) // The write waits only 2 s for its admission, and a first probe is slow.
 	pgtest.Exec(t, successor, "SELECT pg_promote()")
 	pgtest.Exec(t, successor, "UPDATE trips SET rev = 1 WHERE id = 1")
 	c.follows("trips:1", tripRow(1, 1))
