@@ -29,6 +29,28 @@ CREATE UNLOGGED TABLE IF NOT EXISTS freshet.restorable (
   CONSTRAINT only_the_set_up_writes CHECK (has_schema_privilege('freshet', 'CREATE'))
 ) WITH (vacuum_truncate = false);
 
+-- Whether a mover has filled a partition with only rows of buckets that this shard has never had. Its dump then takes back no write of this shard's,
+-- unless it dropped a predecessor, which only the event triggers would have seen.
+CREATE OR REPLACE FUNCTION freshet.came_by_move(part regclass) RETURNS boolean
+LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  k freshet.keys;
+BEGIN
+  IF NOT freshet.is_mover() OR NOT freshet.follows_ddl() OR freshet.keeps_snapshot() THEN
+    RETURN false;
+  END IF;
+  SELECT * INTO k FROM freshet.tables_to_guard() g WHERE relation = pg_partition_root(part) AND relation <> part AND freshet.wants_buckets(g);
+  IF NOT FOUND OR NOT freshet.has_rows(part) THEN
+    RETURN false;
+  END IF;
+  PERFORM freshet.refuse_strays(k, part, (SELECT string_agg((bucket IS NULL)::integer::text, '' ORDER BY b)::varbit
+    FROM freshet.shard, generate_series(0, buckets - 1) b LEFT JOIN freshet.ownership ON bucket = b));
+  RETURN true;
+EXCEPTION WHEN SQLSTATE 'FR003' THEN
+  RETURN false;
+END
+$$;
+
 -- What precedes a command that may rename a table.
 CREATE OR REPLACE FUNCTION freshet.note_holders() RETURNS text
 LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
@@ -67,22 +89,22 @@ BEGIN
   -- A dump attaches a partition only after it has made it, if at all.
   ELSIF freshet.runs_a_dump() AND EXISTS (SELECT FROM pg_class new, pg_class cached WHERE new.oid = made AND NOT new.relispartition
       AND cached.oid = ANY (freshet.cached_relations()) AND pg_has_role(new.relowner, cached.relowner, 'MEMBER')) THEN
-    PERFORM freshet.restore_name(made::text);
+    PERFORM freshet.restore_name(made::text, NULL);
   END IF;
 END
 $$;
 
-CREATE OR REPLACE FUNCTION freshet.restore_name(given text) RETURNS void
+CREATE OR REPLACE FUNCTION freshet.restore_name(given text, loaded regclass) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
 BEGIN
   DELETE FROM freshet.restorable WHERE name = given;
   IF FOUND THEN
-    PERFORM freshet.await_admission(), freshet.note_restore();
+    PERFORM freshet.await_admission(), freshet.note_restore() WHERE freshet.came_by_move(loaded) IS NOT TRUE;
   END IF;
 END
 $$;
 
-DROP FUNCTION IF EXISTS freshet.follow_restore(text, oid[]), freshet.restore_partition, freshet.restore_name(regclass);
+DROP FUNCTION IF EXISTS freshet.follow_restore(text, oid[]), freshet.restore_partition, freshet.restore_name(regclass), freshet.restore_name(text);
 
 -- Looks for a restore in the present command. What has a predecessor that was not seen to go shows by the trigger that its dump brings.
 CREATE OR REPLACE FUNCTION freshet.follow_restore(tag text) RETURNS void
@@ -99,7 +121,7 @@ BEGIN
   IF NOT freshet.runs_a_dump() THEN
     RETURN;
   ELSIF tag = 'CREATE TRIGGER' THEN
-    PERFORM freshet.restore_name(tgrelid::text) FROM pg_event_trigger_ddl_commands() JOIN pg_trigger t ON (t.tableoid, t.oid) = (classid, objid)
+    PERFORM freshet.restore_name(tgrelid::text, tgrelid) FROM pg_event_trigger_ddl_commands() JOIN pg_trigger t ON (t.tableoid, t.oid) = (classid, objid)
     WHERE tgname = 'freshet_truncate' AND coalesce(pg_partition_root(tgrelid)::oid, tgrelid) = ANY (freshet.cached_relations());
   ELSIF tag = 'ALTER TABLE' AND EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE pg_partition_root(objid) = ANY (freshet.cached_relations())) THEN
     INSERT INTO freshet.restorable SELECT inhrelid FROM pg_event_trigger_ddl_commands() JOIN pg_inherits i ON inhparent = objid
@@ -155,7 +177,7 @@ BEGIN
     WHERE CASE WHEN mark IS DISTINCT FROM own THEN (mark LIKE 'Freshet % knows % as %') IS NOT FALSE AND pg_has_role(owner, 'USAGE') AND has_schema_privilege(schema, 'USAGE') END
   LOOP
     IF t.restored THEN
-      PERFORM freshet.show_change(t.part), freshet.note_restore();
+      PERFORM freshet.show_change(t.part), freshet.note_restore() WHERE NOT freshet.came_by_move(t.part);
     END IF;
     EXECUTE format('COMMENT ON CONSTRAINT %I ON %s IS %L', t.conname, t.part, t.own);
   END LOOP;

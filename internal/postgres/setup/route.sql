@@ -61,13 +61,16 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.checks_rows() RETURNS boolean LANGUAGE sql STABLE
   RETURN coalesce(nullif(current_setting('freshet.check_rows', true), '')::boolean, true);
 
+CREATE OR REPLACE FUNCTION freshet.has_rows(relation oid) RETURNS boolean LANGUAGE sql
+  RETURN EXISTS (SELECT FROM freshet.ask_owners(relation, 'SELECT ''a row'' FROM t LIMIT 1') answer WHERE answer IS NOT NULL);
+
 -- Fails if a table's rows are in no bucket, since a check of buckets would pass over them.
 CREATE OR REPLACE FUNCTION freshet.require_buckets(k freshet.keys) RETURNS void
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF freshet.bucket_sql(k, 'value') IS NOT NULL THEN
     RETURN;
-  ELSIF EXISTS (SELECT FROM freshet.ask_owners(k.relation, 'SELECT ''a row'' FROM t LIMIT 1') answer WHERE answer IS NOT NULL) THEN
+  ELSIF freshet.has_rows(k.relation) THEN
     RAISE 'routing by % does not fit the key of %, so its rows are in no bucket; give the table a routing of its own, or stop caching it, and run the set-up', k.method, k.relation::regclass
       USING HINT = 'While nodes run, reload them without the table first.';
   END IF;
