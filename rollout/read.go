@@ -169,7 +169,13 @@ func (r read[Answer]) queryFor(ctx context.Context, s *session, ahead bool) (Ans
 	}
 	server := &choice{primary: ahead && behind == nil}
 	answer, err := r.run(withChoice(ctx, server))
-	s.onReplica = !server.primary && server.heeded.Load()
+	heeded := server.heeded.Load()
+	if caughtUp && !heeded && err == nil && !s.notes[token.FromReplica].IsZero() {
+		return r.queryFor(ctx, s, true) // Only now is it known to read the primary, which may not have shown all that a replica has.
+	}
+	if s.onReplica, s.behind = !server.primary && heeded, nil; !heeded {
+		s.behind = behind
+	}
 	if s.onReplica && !caughtUp {
 		// Each answer of the primary can put the session ahead again. It goes back to the replicas once they have kept up with it for a while.
 		replicas, failure := fieldsOf(answer, err)
@@ -185,7 +191,7 @@ func (r read[Answer]) queryFor(ctx context.Context, s *session, ahead bool) (Ans
 	}
 	// An unknown past needs no note until the session is to return to the replicas.
 	// A query that does not ask has read the primary, and the session's next one may not.
-	if heeded := server.heeded.Load(); ahead && (s.past != token.Unknown || heeded) || !heeded && s.past == token.Noted {
+	if ahead && (s.past != token.Unknown || heeded) || !heeded && s.needsNote() {
 		s.note(token.FromPrimary)
 	}
 	if s.onReplica && (s.past == token.Noted || r.share.inUse()) {

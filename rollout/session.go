@@ -26,6 +26,8 @@ type session struct {
 	unsecured bool
 	// onReplica says that one has given the answer.
 	onReplica bool
+	// behind says why the primary, which has given it, may not have shown all that a replica had. No replica's answer is there to compare.
+	behind error
 	// isAnswer reports whether a row is what the query gave.
 	isAnswer func(freshet.Row) bool
 	// Once a query's answer stands, the token loses dropped and gains witnesses.
@@ -48,6 +50,12 @@ func (r *Rollout) sessionOf(ctx context.Context) *session {
 }
 
 func (s *session) note(from token.Source) { s.tokens.NoteNow(s.store, from) }
+
+// needsNote reports whether an answer of the primary does. If not, the session's past is unknown from now on, even to a query that overlaps this one.
+func (s *session) needsNote() bool {
+	s.tokens.Begin()
+	return s.tokens.Past() == token.Noted
+}
 
 // justLeftFreshet is a guess by the clocks of two processes. If it is wrong, a query runs twice or needlessly on the primary.
 func (s *session) justLeftFreshet() bool {

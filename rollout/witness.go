@@ -56,7 +56,7 @@ func (s *session) witnessed(ctx context.Context, key string, query func(strayRep
 		err = p.secure(securing, present.at)
 	}
 	// They may have found a second primary while they were asked.
-	if err = cmp.Or(err, p.alone()); err != nil {
+	if err = cmp.Or(err, p.alone(), s.behind); err != nil {
 		return s.witnessByNodes(ctx, key, parts, err)
 	}
 	replaced := func(part token.Part) bool { return part.Shard == present.routes.shard && !present.disowns(part) }
