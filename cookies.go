@@ -39,7 +39,7 @@ const (
 // CookieMiddleware is Middleware for browsers: it also keeps the session in cookies, so pages need
 // no script. Put it only in front of handlers that read or write.
 //
-// Without Options.CookieDomain, a domain's other hosts read strictly for a few seconds on hearing of a new position. So does another site's request that brings no cookies.
+// Without Options.CookieDomain, a domain's other hosts read strictly for a few seconds on hearing of a new position. So does another origin's request that brings no cookies.
 //
 // Requests may overlap. Their responses can then be held for up to 50 ms, so that they share a cookie.
 // A browser's token of over 1 KB is left out of the response's header, unless the request had that header too.
@@ -115,6 +115,9 @@ func (w *tokenWriter) replaceCookies(text string) {
 	unsaved := except(positions, carried)
 	if (len(unsaved) > 0 || w.astray) && len(w.request.CookiesNamed(browserCookie)) == 0 {
 		w.setCookie(browserCookie, newBrowserName(), cookieLife)
+	}
+	if len(unsaved) > 0 || w.astray {
+		w.offerDomain()
 	}
 	if len(unsaved) > 0 {
 		if len(except(unsaved, w.brought())) > 0 {
@@ -204,17 +207,23 @@ func spare(cookies map[string]string, positions []string) (unsaved []string) {
 }
 
 func (w *tokenWriter) setCookie(name, value string, life time.Duration) {
+	w.setCookieFor(w.domains, name, value, life)
+}
+
+func (w *tokenWriter) setCookieFor(domains []string, name, value string, life time.Duration) {
 	cookie := w.newCookie(name)
 	cookie.Value, cookie.MaxAge, cookie.HttpOnly = value, int(life.Seconds()), true
 	if cookie.SameSite = cmp.Or(cookie.SameSite, http.SameSiteLaxMode); len(value) > maxPlainBytes || len(w.session.Token()) > 2*maxPlainBytes {
 		cookie.Value = token.Pack(value)
 	}
-	http.SetCookie(w, cookie)
+	for _, cookie.Domain = range domains {
+		http.SetCookie(w, cookie)
+	}
 }
 
 // newCookie also comes with another site's POST, as after a payment. Browsers allow that only over HTTPS.
 func (w *tokenWriter) newCookie(name string) *http.Cookie {
-	cookie := &http.Cookie{Name: name, Path: "/", Domain: w.session.client.cookieDomain}
+	cookie := &http.Cookie{Name: name, Path: "/"}
 	if w.request.TLS != nil || strings.HasPrefix(w.request.Header.Get("X-Forwarded-Proto"), "https") {
 		cookie.Secure, cookie.SameSite = true, http.SameSiteNoneMode
 	}

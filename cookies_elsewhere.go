@@ -41,13 +41,15 @@ func newsFromElsewhere(r *http.Request) string {
 	return news
 }
 
-// mayLackCookies reports whether a request is another site's, with which a browser may have sent none.
+// mayLackCookies reports whether a request is another origin's, with which a browser may have sent none.
 func mayLackCookies(r *http.Request) bool {
 	if _, scripted := r.Header[TokenHeader]; scripted || len(r.CookiesNamed(browserCookie)) > 0 {
 		return false
 	}
 	// A link that the user follows brings all cookies. Over plain HTTP only Origin says where another request is from.
-	if site := r.Header.Get("Sec-Fetch-Site"); site != "" {
+	if site := r.Header.Get("Sec-Fetch-Site"); site == "same-site" {
+		return r.Header.Get("Sec-Fetch-Mode") == "cors" && r.Header.Get("Cookie") == "" // By default a script sends none to another origin.
+	} else if site != "" {
 		return site == "cross-site" && (!isRead(r.Method) || r.Header.Get("Sec-Fetch-Dest") != "document")
 	}
 	origin := r.Header.Get("Origin")
@@ -77,7 +79,7 @@ func inDomain(host string) bool { return strings.Contains(host, ".") && net.Pars
 
 // tellOtherHosts offers its cookie to each domain that may be the site's. A browser refuses a public suffix, and any that its host is not in.
 func (w *tokenWriter) tellOtherHosts() {
-	if w.session.client.cookieDomain != "" {
+	if w.domains[0] != "" {
 		return
 	}
 	// A proxy may have put the process's address in Host.

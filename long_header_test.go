@@ -67,3 +67,53 @@ func TestOneRequestsWritesAndReadsOf48ShardsPassAProxy(t *testing.T) {
 	}
 	knownbug.Expect(t, "N605", broken)
 }
+
+// A node may lower a writer's position for one request, while another reads a row that only the higher one covers.
+func TestAShortenedResponseRepeatsWhatAnOverlappingOneMayLower(t *testing.T) {
+	seen, written := positions(seenLog, 0, 40, 8), positions(writtenLog, 99, 1, 800)
+	request, response := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
+	request.Header.Set(freshet.TokenHeader, seen+","+written)
+	added := positions(seenLog, 40, 40, 8)
+	new(freshet.Client).Middleware(adding(t, added)).ServeHTTP(response, request)
+	if got := response.Header().Get(freshet.TokenHeader); got != added+","+written {
+		t.Errorf("the response has %q", got)
+	}
+}
+
+func TestACallerKeepsWhatAShortenedResponseHadNoRoomToRepeat(t *testing.T) {
+	lowered := positions(writtenLog, 0, 1, 8)
+	service := func() http.Handler {
+		began, reading, ended := make(chan struct{}), make(chan struct{}), make(chan struct{})
+		return new(freshet.Client).Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch session := token.InsidesFrom(r.Context()).Session; r.URL.Path {
+			case "/write":
+				check(t, session.Add(writesOf48))
+			case "/lower":
+				close(began)
+				<-reading
+				session.Advance(session.Begin(), []byte(lowered))
+			case "/read":
+				<-began
+				close(reading)
+				<-ended
+				check(t, session.Add(readsOf48))
+			case "/end":
+				close(ended)
+			}
+			echo(w, r)
+		}))
+	}
+	session := new(freshet.Session)
+	fetch := fetchWith(t, &http.Client{Transport: &freshet.Transport{Session: session}}, serve(t, service()))
+	fetch("/write")()
+	read := fetch("/read")
+	fetch("/lower")()
+	fetch("/end")()
+	read()
+	script := browse(t, service(), `await call("/write"); const read = call("/read"); await call("/lower"); await call("/end"); await read; console.log(await call("/"))`)
+	for caller, got := range map[string]string{"Transport": session.Token(), "the script": script} {
+		if sent := token.WithoutKeys(got[strings.LastIndex(got, "|")+1:]); token.Merge(sent, writesOf48) != sent {
+			t.Errorf("%s has only %d bytes", caller, len(sent))
+		}
+	}
+}

@@ -80,6 +80,7 @@ func (c *Client) middleware(next http.Handler, setsCookies bool) http.Handler {
 		stamped := &tokenWriter{ResponseWriter: w, request: r, session: session, replaces: received, setsCookies: setsCookies, began: time.Now()}
 		if setsCookies {
 			stamped.cookies, stamped.visit = session.takeCookies(r), piles.begin(r)
+			stamped.domains = cookieDomains(r, c.cookieDomain)
 			defer piles.end(stamped.visit)
 			if stamped.astray, stamped.news = mayLackCookies(r), newsFromElsewhere(r); stamped.astray || stamped.news != "" {
 				session.readStrictly()
@@ -152,6 +153,11 @@ func (s *Session) merge(request carried, method string, response http.Header) er
 		s.tokens().Return(request.sent, next)
 		return nil
 	}
+	if slices.Equal(response[replacesHeader], []string{""}) {
+		// It has only its additions, and still relies on the request's parts.
+		s.tokens().Return(token.Sent{}, token.Merge(normalize(request.header), next))
+		return nil
+	}
 	if replaces := response.Get(replacesHeader); isRead(method) && replaces != "" && replaces != digest("") {
 		// It continues another token, so a cache has kept it. That user's losses are not this one's.
 		// Or a gateway passes it on, whose Transport has taken its parts already.
@@ -185,6 +191,8 @@ type tokenWriter struct {
 	cookies              map[string]string
 	visit                *visit
 	setsCookies, stamped bool
+	// domains are those of the response's cookies.
+	domains []string
 	// astray says that it may have lacked some, and news is what other hosts have set.
 	news   string
 	astray bool
@@ -237,11 +245,16 @@ func (w *tokenWriter) stamp() {
 }
 
 // additions returns what a long token adds to the request's, if a proxy takes that and then the next request, which has both.
+// An overlapping response may lower some of the request's parts. Those are repeated if there is room, since not every caller holds them anew.
 func additions(request, response string) (added string, fits bool) {
 	if len(response) <= maxResponseBytes {
 		return "", false
 	}
-	added = strings.Join(except(strings.Split(response, ","), strings.Split(normalize(request), ",")), ",")
+	parts, had := strings.Split(response, ","), strings.Split(normalize(request), ",")
+	reliable := slices.DeleteFunc(slices.Clone(had), func(part string) bool { return !onlySeen(part) })
+	if added = strings.Join(except(parts, reliable), ","); len(added) > maxResponseBytes {
+		added = strings.Join(except(parts, had), ",")
+	}
 	return added, len(added) < len(response) && len(token.Merge(normalize(request), added)) <= maxRequestBytes
 }
 

@@ -49,6 +49,7 @@ type Options struct {
 	Observe func(Observation)
 	// CookieDomain is the domain of CookieMiddleware's cookies, such as "example.com". Set it if a user writes
 	// at one host and reads at another. By default each host has its own session: the others then read strictly for a few seconds, and hear of no lost write.
+	// Hosts outside the domain keep that default.
 	CookieDomain string
 
 	// Deprecated: nodes read all missing rows, so this has no effect.

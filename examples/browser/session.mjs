@@ -23,8 +23,9 @@ export function newSession() {
     const replaces = response.headers.get("Freshet-Token-Replaces");
     const own = replaces === digest(token);
     const cached = !own && Boolean(replaces) && replaces !== digest("") && /^(GET|HEAD)$/i.test(options.method ?? "GET");
-    if (own) sent.forEach((entry) => held.delete(entry));
-    // A long token comes as what it adds to ours, and replaces nothing. A proxy may drop that empty header.
+    if (own || replaces === "") sent.forEach((entry) => held.delete(entry));
+    // A long token comes as what it adds to ours, which no overlapping response may then replace. A proxy may drop that empty header.
+    if (replaces === "" && token) held.add({ parts: token.split(",") });
     take(response.headers, own || !replaces, cached);
     return response;
   }

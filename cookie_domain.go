@@ -1,0 +1,27 @@
+package freshet
+
+import (
+	"net/http"
+	"strings"
+)
+
+// A browser drops a cookie for a domain that its host is not in. One service may answer for such hosts too, and a proxy may hide which was asked.
+// So a browser shows by domainCookie that it takes those of Options.CookieDomain.
+const domainCookie = "freshet_domain"
+
+// cookieDomains returns the domains for which a response sets each cookie. The empty one is the host's own.
+func cookieDomains(r *http.Request, domain string) []string {
+	switch {
+	case domain == "", len(r.CookiesNamed(domainCookie)) > 0, strings.HasSuffix("."+ownHost(r), "."+strings.ToLower(strings.TrimPrefix(domain, "."))):
+		return []string{domain}
+	case len(r.CookiesNamed(browserCookie)) > 0:
+		return []string{""} // It was offered both.
+	}
+	return []string{"", domain}
+}
+
+func (w *tokenWriter) offerDomain() {
+	if domain := w.session.client.cookieDomain; domain != "" && len(w.request.CookiesNamed(domainCookie)) == 0 {
+		w.setCookieFor([]string{domain}, domainCookie, "1", cookieLife)
+	}
+}
