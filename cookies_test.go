@@ -25,7 +25,7 @@ const nginxLineBytes, nginxResponseBytes = 8 << 10, 4 << 10
 // The token is the only record of a write that a failover may lose, however long the user is away.
 func TestACookieOutlastsAnAbsence(t *testing.T) {
 	response := httptest.NewRecorder()
-	new(freshet.Client).CookieMiddleware(adding(t, onShard1)).ServeHTTP(response, httptest.NewRequest(http.MethodPost, "/", nil))
+	new(freshet.Client).CookieMiddleware(adding(t, onShard1)).ServeHTTP(response, newBrowser("").request())
 	if cookies := response.Result().Cookies(); !slices.ContainsFunc(cookies, func(c *http.Cookie) bool { return c.Value == onShard1 && c.MaxAge >= 365*24*3600 }) {
 		t.Errorf("got %v", cookies)
 	}
@@ -37,7 +37,7 @@ func TestNoCookieIsLargerThanABrowserKeeps(t *testing.T) {
 		parts = append(parts, fmt.Sprintf("f1.%d.100001.3787152995.9da70000018915f0", shard))
 	}
 	client, response := new(freshet.Client), httptest.NewRecorder()
-	client.CookieMiddleware(adding(t, strings.Join(parts, ","))).ServeHTTP(response, httptest.NewRequest(http.MethodPost, "/", nil))
+	client.CookieMiddleware(adding(t, strings.Join(parts, ","))).ServeHTTP(response, newBrowser("").request())
 	next := httptest.NewRequest(http.MethodGet, "/", nil)
 	for _, cookie := range response.Result().Cookies() {
 		if len(cookie.String()) <= 4096 {
