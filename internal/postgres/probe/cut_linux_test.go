@@ -18,7 +18,7 @@ func TestTCPAloneFreesTheLocksOfANodeThatIsCutOff(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.Start(t, pgtest.Options{})
 	shard.SetUp("CREATE TABLE trips (id int PRIMARY KEY)")
-	lock, holder := origin.Locks{true}, open(t, shard, shard.Primary())
+	lock, holder := origin.Locks{true}, openAsNode(t, shard, shard.Primary())
 	for held := false; !held; { // on a slow machine the session can end before its timeout is lifted
 		held = holder.take(lock).Locked == lock
 		_, err := postgres.Query(t.Context(), holder.session.conn, "SET idle_session_timeout = 0")

@@ -27,7 +27,6 @@ func (p testProber) regular() origin.Sample {
 // lull probes until a glance has found the log standing still.
 func (p testProber) lull() (sample origin.Sample) {
 	p.t.Helper()
-	p.lifetime = time.Minute // a new connection would see everything
 	shardtest.Await(p.t, "probes that only glance", func() bool {
 		sample = p.regular()
 		return p.session.mayGlance(p.session.standbys.due()) && p.session.basis.still && p.session.standbys.steady

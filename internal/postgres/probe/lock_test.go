@@ -54,7 +54,7 @@ func TestAFrozenHolderLosesItsLocksAndLearnsOfIt(t *testing.T) {
 	shard.Exec("ALTER ROLE freshet SET idle_session_timeout = 0")
 	shard.Settle()
 	for _, m := range shard.Members {
-		frozen, successor := open(t, shard, m), open(t, shard, m)
+		frozen, successor := openAsNode(t, shard, m), open(t, shard, m)
 		frozen.take(both)
 		sent := time.Now()
 		frozen.take(both)
@@ -87,7 +87,6 @@ func TestAnotherRolesLocksKeepNoProberFromAShare(t *testing.T) {
 		visitor := visit(t, shard, m, `SELECT pg_advisory_lock(1179800392, 2), pg_advisory_lock_shared(1179800392, 3),
 			pg_advisory_lock(1179800390, 1), pg_advisory_lock(1179800391, 1)`)
 		a, b := open(t, shard, m), open(t, shard, m)
-		a.lifetime, b.lifetime = time.Hour, time.Hour
 		gets := func(p testProber) {
 			t.Helper()
 			var s origin.Sample
@@ -180,7 +179,6 @@ func TestAnotherRolesLocksHideNoKeeperFromAnother(t *testing.T) {
 	m, own := shard.Primary(), protocol.Edition{Cluster: 4 << 20, Decisions: 3, Changes: 5}
 	tell := func(home placement.HomeID, edition protocol.Edition) (testProber, origin.Company, protocol.Edition) {
 		p := open(t, shard, m)
-		p.lifetime = time.Hour
 		p.take(none)
 		company, err := new(Claim).Exchange(t.Context(), p.Prober, []placement.HomeID{home}, true)
 		shardtest.Must(t, err)

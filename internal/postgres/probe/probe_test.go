@@ -23,7 +23,15 @@ type testProber struct {
 	t testing.TB
 }
 
+// open returns a prober that keeps its session, and so its locks, however slow its test is. A new session would also see everything anew.
 func open(t testing.TB, shard *shardtest.Shard, m *pgshard.Member) testProber {
+	p := openAsNode(t, shard, m)
+	p.lifetime = time.Hour
+	return p
+}
+
+// openAsNode returns a prober whose session ends after LockLifetime of silence.
+func openAsNode(t testing.TB, shard *shardtest.Shard, m *pgshard.Member) testProber {
 	p := New(shard.Target(m))
 	t.Cleanup(p.Close)
 	return testProber{p, t}
@@ -237,7 +245,7 @@ func (s stalling) Done() <-chan struct{} {
 func TestAProbeOutlastsAStallThatEndsItsNewSession(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{})
-	p := open(t, shard, shard.Primary())
+	p := openAsNode(t, shard, shard.Primary())
 	var stalled *connection
 	sample, err := p.Probe(stalling{t.Context(), func() {
 		if stalled == nil && p.session != nil {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -164,7 +163,6 @@ func TestAListOfStandbysIsAsOldAsItsQuestion(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{})
 	p := open(t, shard, shard.Primary())
-	p.lifetime = time.Minute
 	p.take(none)
 	shardtest.Await(t, "the list to be due", p.session.standbys.due)
 	// The statement that lists the standbys waits for this lock, and so its reply is late.

@@ -130,7 +130,6 @@ func TestManyPartitionsAreNotWalkedWhenAFewChange(t *testing.T) {
 	const partitions = 6 * relationsPerInterval
 	shard := startPartitioned(t, partitions)
 	p := open(t, shard, shard.Primary())
-	p.lifetime = time.Minute // a new connection would read them all
 	for _, change := range []string{
 		"INSERT INTO trips VALUES (1); ANALYZE p1", "TRUNCATE p2", "GRANT INSERT ON trips TO reader", "DROP TABLE p3",
 		"CREATE TABLE more PARTITION OF trips FOR VALUES IN (0)",
@@ -203,7 +202,6 @@ func BenchmarkChangesAmongManyPartitions(b *testing.B) {
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			p := open(b, shard, shard.Primary())
-			p.lifetime = time.Minute
 			began := time.Now()
 			p.take(none)
 			first := time.Since(began)

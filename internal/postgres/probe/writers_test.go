@@ -10,7 +10,6 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/origin"
-	"github.com/freshet/freshet/internal/postgres"
 )
 
 func TestATableIsStraddledUntilItsOwnOldWritersEnd(t *testing.T) {
@@ -33,12 +32,7 @@ func TestATableIsStraddledUntilItsOwnOldWritersEnd(t *testing.T) {
 		return sample
 	}
 	for _, p := range []testProber{primary, replica} {
-		// To a new session every table is new, and the member ends one that is idle for a second.
-		shardtest.Await(t, "the session is kept", func() bool {
-			p.take(none)
-			_, err := postgres.Query(t.Context(), p.session.conn, "SET idle_session_timeout = 0")
-			return err == nil
-		})
+		p.take(none)
 		becomes(p)
 	}
 
