@@ -101,7 +101,6 @@ func (l *Layout) vet(routes []Route, rivals map[keyspace.Bucket]keyspace.Epoch, 
 		}
 	}
 	l.Owners, _ = l.Owners.Join(origin.Owners{Buckets: seen, Watches: watches})
-	l.noteSeizures(routes)
 }
 
 // doubt holds the only claim to own a bucket against what has been seen of it. Complete says that every shard has been heard.

@@ -54,6 +54,7 @@ func (l *Layout) reroute() {
 		}
 	}
 	l.Routes = routes
+	l.noteSeizures()
 	l.routeReferences()
 	l.findBreaches()
 }

@@ -102,10 +102,10 @@ func (l *Layout) allHeardSince(id keyspace.Shard) bool {
 }
 
 // noteSeizures also lists the buckets that are served under a claim from before their last release.
-func (l *Layout) noteSeizures(routes []Route) {
+func (l *Layout) noteSeizures() {
 	l.seizures = seizures{below: make([]keyspace.Epoch, len(l.Facts))}
 	for b, owner := range l.Owners.Buckets {
-		if l.seizure(keyspace.Bucket(b)).Epoch != 0 || b < len(routes) && routes[b].Owned && routes[b].Epoch <= owner.Released.Epoch {
+		if l.seizure(keyspace.Bucket(b)).Epoch != 0 || b < len(l.Routes) && l.Routes[b].Owned && l.Routes[b].Epoch <= owner.Released.Epoch {
 			l.seizures.buckets = append(l.seizures.buckets, keyspace.Bucket(b))
 		}
 	}
@@ -136,10 +136,17 @@ func (l *Layout) seizedBelow(id keyspace.Shard, bucket keyspace.Bucket) keyspace
 		return seizure.Epoch
 	case !had || l.seizure(bucket).Shard == id:
 		return 0
+	case claim.Owned && l.servesFrom(id, bucket): // The seizure has been undone.
+		return 0
 	case claim.Owned:
 		return math.MaxUint64
 	}
 	return claim.Epoch
+}
+
+func (l *Layout) servesFrom(id keyspace.Shard, bucket keyspace.Bucket) bool {
+	r := l.Route(bucket)
+	return r != nil && r.Shard == id
 }
 
 // bucketFor returns the bucket of a part's key, or failing that of the given one. If the part binds both, the given one comes first.

@@ -15,7 +15,7 @@ import (
 func withSeizure(k *Knowledge) *Layout {
 	return k.Change(func(l *Layout) {
 		l.Tables, l.Owners.Buckets = tableOf(4), []origin.Owner{1: {Seized: origin.Tenure{Epoch: 3}}}
-		l.noteSeizures(nil)
+		l.noteSeizures()
 		l.View(0).Horizon = clock.Instant(24 * time.Hour)
 	})
 }
