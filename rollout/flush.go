@@ -36,7 +36,7 @@ func (p *primary) askNudge(ctx context.Context) (committed bool, err error) {
 	return committed, err
 }
 
-var errRestarted = errors.New("it has restarted")
+var errRestarted = errors.New("it has restarted or been replaced")
 
 func (p *primary) askFlush(ctx context.Context) (f flush, _ error) {
 	defer time.AfterFunc(nudgeAfter, func() { p.nudging.join(ctx, time.Now()) }).Stop()

@@ -20,7 +20,7 @@ func TestAHistoryThatFailsIsNotTakenForNoSetUp(t *testing.T) {
 			return &pgconn.PgError{Code: "42883", Message: "a function is missing"}
 		}
 		err := healthy(ctx, sql, into...)
-		if strings.Contains(sql, "pg_postmaster_start_time") {
+		if strings.Contains(sql, "pg_current_wal_insert_lsn") {
 			reflect.ValueOf(into[8]).Elem().SetBool(true)
 		}
 		return err

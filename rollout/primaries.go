@@ -10,6 +10,7 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/token"
 )
 
@@ -27,7 +28,7 @@ func newPrimaries(all []Primary, lag time.Duration) *primaries {
 	for shard, ask := range all {
 		p := &primary{shard: shard, ask: ask, turn: make(chan struct{}, 1), runs: runs{lag: lag}}
 		p.running = inquiry[run]{ask: p.askRun, timeout: bound}
-		p.securing = inquiry[bool]{ask: p.askQuorum, timeout: quorumTimeout}
+		p.securing = inquiry[quorum]{ask: p.askQuorum, timeout: quorumTimeout}
 		p.flushing = inquiry[flush]{ask: p.askFlush, timeout: quorumTimeout}
 		p.nudging = inquiry[bool]{ask: p.askNudge, timeout: bound}
 		p.recording = inquiry[token.Part]{ask: p.askRecord, timeout: quorumTimeout}
@@ -95,21 +96,32 @@ func (ps *primaries) await(ctx context.Context, parts []token.Part) error {
 //  1. A commit reaches a replica that is no member, and the query shows it.
 //  2. The synchronous replica has stalled. So the commit is not acknowledged, and under a quorum no read from Freshet waits for it.
 const quorumSQL = `SELECT quorum, CASE WHEN quorum AND current_setting('synchronous_standby_names') <> ''
-  THEN freshet.await_quorum(pg_current_wal_flush_lsn()) ELSE true END FROM freshet.shard`
+  THEN freshet.await_quorum(pg_current_wal_flush_lsn()) ELSE true END,
+  (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint FROM freshet.shard`
 
 // quorumTimeout is a little longer than that function waits.
 const quorumTimeout = 12 * time.Second
 
-// askQuorum reports whether the shard has one, once that holds all of the log.
-func (p *primary) askQuorum(ctx context.Context) (declared bool, err error) {
-	var holds bool
-	if err = p.ask(ctx, quorumSQL, &declared, &holds); err == nil && declared && !holds {
+// quorum says whether a run has one.
+type quorum struct {
+	declared    bool
+	incarnation token.Incarnation
+}
+
+// askQuorum answers once a quorum, if there is one, holds all of the log.
+func (p *primary) askQuorum(ctx context.Context) (q quorum, err error) {
+	var (
+		holds  bool
+		booted int64
+	)
+	if err = p.ask(ctx, quorumSQL, &q.declared, &holds, &booted); err == nil && q.declared && !holds {
 		err = errors.New("its synchronous replicas lack some of its log")
 	}
-	if err == nil || declared {
-		p.noQuorum.Store(!declared)
+	if err == nil || q.declared {
+		p.noQuorum.Store(!q.declared)
 	}
-	return declared, err
+	q.incarnation = token.IncarnationOf(origin.ServerTime(booted))
+	return q, err
 }
 
 // secure returns, for each shard, why a strict read from Freshet may lack what a replica has shown so far.
@@ -119,19 +131,23 @@ func (ps *primaries) secure(ctx context.Context) []error {
 	now, doubts := time.Now(), make([]error, len(ps.shards))
 	var asking sync.WaitGroup
 	for i, p := range ps.shards {
-		asking.Go(func() { doubts[i] = p.secure(ctx, now) })
+		asking.Go(func() { doubts[i] = p.secure(ctx, now, 0) })
 	}
 	asking.Wait()
 	return doubts
 }
 
-func (p *primary) secure(ctx context.Context, now time.Time) error {
-	declared, err := false, context.DeadlineExceeded
+// secure waits for the quorum to hold what a run had logged by some time. The zero run is whichever answers.
+func (p *primary) secure(ctx context.Context, now time.Time, of token.Incarnation) error {
+	q, err := quorum{}, context.DeadlineExceeded
 	if !p.securing.overdue() {
-		declared, err = p.securing.since(ctx, now.Add(-bound))
+		q, err = p.securing.since(ctx, now.Add(-bound))
 	}
-	if declared || err != nil && !p.noQuorum.Load() && !p.securing.overdue() {
-		_, err = p.securing.since(ctx, now)
+	if q.declared || err != nil && !p.noQuorum.Load() && !p.securing.overdue() {
+		q, err = p.securing.since(ctx, now)
+	}
+	if err == nil && of != 0 && q.incarnation != of {
+		err = errRestarted // A successor speaks only for its own log.
 	}
 	if err != nil && !p.noQuorum.Load() {
 		return fmt.Errorf("wait for the quorum of shard %d to hold what a query may have shown: %w", p.shard, err)

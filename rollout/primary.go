@@ -50,7 +50,7 @@ type primary struct {
 	running   inquiry[run]
 	runs      runs
 	nodes     nodes
-	securing  inquiry[bool]
+	securing  inquiry[quorum]
 	flushing  inquiry[flush]
 	nudging   inquiry[bool]
 	lastFlush atomic.Pointer[flush]

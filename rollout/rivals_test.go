@@ -19,7 +19,7 @@ func twoPrimaries(t *testing.T) (read func(timeline int64) error) {
 	deposed := primaryWith(func() string { return "" })[0]
 	fake, r := start(t, rollout.Options{Share: rollout.Ready, Primaries: []rollout.Primary{func(ctx context.Context, sql string, into ...any) error {
 		err := deposed(ctx, sql, into...)
-		if strings.Contains(sql, "pg_postmaster_start_time") {
+		if strings.Contains(sql, "pg_current_wal_insert_lsn") {
 			reflect.ValueOf(into[3]).Elem().SetInt(asked.Load())
 		}
 		return err

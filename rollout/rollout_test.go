@@ -35,7 +35,7 @@ func primaryWith(committing func() string) []rollout.Primary {
 	return []rollout.Primary{func(_ context.Context, sql string, into ...any) error {
 		if strings.Contains(sql, "pg_locks") {
 			reflect.ValueOf(into[2]).Elem().SetString(committing())
-		} else if strings.Contains(sql, "pg_postmaster_start_time") {
+		} else if strings.Contains(sql, "pg_current_wal_insert_lsn") {
 			// This is the run that made the tokens below, of shard 0 with the badge 0x9000.
 			for i, value := range []int64{0, 0x9000, 3753688898 / 2, 1, 1 << 40} {
 				reflect.ValueOf(into[i]).Elem().SetInt(value)

@@ -53,7 +53,7 @@ func (s *session) witnessed(ctx context.Context, key string, query func(strayRep
 	defer cancel()
 	if present, err = p.awaitFlush(securing, present); err == nil {
 		// Nodes report no loss at a quorum's failover, which can discard a commit whose wait was cancelled.
-		err = p.secure(securing, present.at)
+		err = p.secure(securing, present.at, present.incarnation)
 	}
 	// They may have found a second primary while they were asked.
 	if err = cmp.Or(err, p.alone(), s.behind); err != nil {

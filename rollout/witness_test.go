@@ -92,7 +92,7 @@ func TestAFailedQuestionAboutTheQuorumIsAskedAgain(t *testing.T) {
 	failure := context.Canceled
 	p := newPrimaries([]Primary{func(context.Context, string, ...any) error { return failure }}, bound).shards[0]
 	for _, wantErr := range []bool{true, false} {
-		if err := p.secure(t.Context(), time.Now()); (err != nil) != wantErr {
+		if err := p.secure(t.Context(), time.Now(), 0); (err != nil) != wantErr {
 			t.Errorf("got %v", err)
 		}
 		failure = nil
