@@ -100,11 +100,11 @@ Seeds 20,000,000 to 20,008,799 of each scenario ran in batches of 100, each on t
 It went on to seed 20,011,599, which makes 429,000 in all. The last 99,800 were at e1e8f7cc, and had five false `LOST` (20009368, 20009686, 20009797, 20011124, 20011414) and no other failure.
 
 ## Under the narrower judge
-Seeds from 21,000,000 up followed main from e1e8f7cc to 17a434e0, with [clean stops](clean-stops.md). The first 203,000 histories had:
+Seeds from 21,000,000 up followed main from e1e8f7cc to f5228dbe, with [clean stops](clean-stops.md). Their 257,000 histories had:
 
 | Failures | Kind | Outcome |
 | --- | --- | --- |
 | 1 | Stale, 21000485 | Fixed in ceb76a01 |
 | 1 | An older look-up, 21005153 | Fixed: [older-list](bugs/older-list.md) |
-| 18 | False `LOST` | Not traced: [false-lost](bugs/false-lost.md) |
+| 26 | False `LOST` | Not traced: [false-lost](bugs/false-lost.md) |
 | 4 | A healthy replica is taken for one with lost log | They resemble [accused-replica](bugs/accused-replica.md). |
