@@ -28,6 +28,8 @@ type session struct {
 	onReplica bool
 	// behind says why the primary, which has given it, may not have shown all that a replica had. No replica's answer is there to compare.
 	behind error
+	// unjudged says that the answer stands although a doubt remains, which a new witness would hide.
+	unjudged bool
 	// isAnswer reports whether a row is what the query gave.
 	isAnswer func(freshet.Row) bool
 	// Once a query's answer stands, the token loses dropped and gains witnesses.

@@ -166,7 +166,10 @@ func (s *session) decide(ctx context.Context, key string, parts []token.Part, wo
 	switch {
 	case errors.Is(err, freshet.ErrWriteLost):
 		return s.report(err, parts, kept)
-	case err == nil, worst == vouched, errors.Is(err, freshet.ErrInvalid): // Nodes promise nothing of a key that they do not serve.
+	case err == nil, worst == vouched:
+		return nil
+	case errors.Is(err, freshet.ErrInvalid): // Nodes promise nothing of a key that they do not serve.
+		s.unjudged = true
 		return nil
 	case s.givesUp(err, present):
 		kept = slices.DeleteFunc(slices.Clone(parts), func(part token.Part) bool {

@@ -46,7 +46,7 @@ func (s *session) witnessed(ctx context.Context, key string, query func(strayRep
 	case !present.continues(before) || !present.routes.place(key).here:
 		return s.witnessed(ctx, key, query) // The answer may be from either log.
 	}
-	if err := s.judge(ctx, key, parts, present); err != nil {
+	if err := s.judge(ctx, key, parts, present); err != nil || s.unjudged {
 		return err
 	}
 	securing, cancel := context.WithTimeout(ctx, spare(ctx, bound))
