@@ -14,6 +14,7 @@ BEGIN
   IF whole IS NOT NULL AND NOT (wanted AND whole) THEN
     EXECUTE format('ALTER PUBLICATION freshet DROP TABLE ONLY %s', listed);
     IF problem IS NOT NULL THEN
+      PERFORM freshet.mark_unpublished(listed);
       RAISE WARNING 'Freshet has stopped caching %, so that its updates go on working: %', listed, problem;
     ELSIF pg_partition_root(listed) <> listed THEN
       RAISE WARNING 'publication freshet lists no partition by itself, so % has been taken out', listed;

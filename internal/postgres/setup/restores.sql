@@ -83,7 +83,7 @@ BEGIN
     PERFORM set_config('freshet.names_set_aside', (freshet.set_aside() - made::text)::text, false);
     IF pg_table_is_visible((aside->>0)::oid) IS NOT NULL AND (aside->>1 = pg_current_xact_id()::text OR NOT freshet.runs_a_dump()) THEN
       INSERT INTO freshet.restorable SELECT made::oid WHERE freshet.runs_a_dump() ON CONFLICT DO NOTHING;
-    ELSIF EXISTS (SELECT FROM freshet.keys k, freshet.shard, unnest(prefixes) mark WHERE relation = made AND mark ^@ (k.prefix || ':@')) THEN -- The set-up found a table of that name.
+    ELSIF EXISTS (SELECT FROM freshet.shard) THEN -- A set-up has run, so there was a table of that name.
       PERFORM freshet.await_admission(), freshet.note_restore();
     END IF;
   -- A dump attaches a partition only after it has made it, if at all.
@@ -130,12 +130,26 @@ BEGIN
 END
 $$;
 
+-- The comment of a trigger whose table Freshet has itself taken out of the publication. A dump carries it to a table with another oid.
+CREATE OR REPLACE FUNCTION freshet.unpublished_mark(relation oid) RETURNS text LANGUAGE sql STABLE
+  RETURN format('Freshet has published table %s', relation);
+
+CREATE OR REPLACE FUNCTION freshet.mark_unpublished(relation regclass) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT freshet.follows_ddl() AND EXISTS (SELECT FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid WHERE c.oid = relation AND tgname = 'freshet_delete' AND pg_has_role(relowner, 'USAGE')) THEN
+    EXECUTE format('COMMENT ON TRIGGER freshet_delete ON %s IS %L', relation, freshet.unpublished_mark(relation));
+  END IF;
+END
+$$;
+
 -- With no event trigger, a restored table shows by having Freshet's triggers before it is in the publication, even if its dump has no birthmark.
 CREATE OR REPLACE FUNCTION freshet.find_restore(relation oid) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM freshet.note_restore() FROM pg_trigger t, pg_publication p
-  WHERE NOT freshet.follows_ddl() AND tgrelid = relation AND tgname = 'freshet_insert' AND age(t.xmin) > 0 AND pubname = 'freshet' AND age(p.xmin) > 0;
+  WHERE NOT freshet.follows_ddl() AND tgrelid = relation AND tgname = 'freshet_insert' AND age(t.xmin) > 0 AND pubname = 'freshet' AND age(p.xmin) > 0
+    AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND obj_description(oid, 'pg_trigger') = freshet.unpublished_mark(relation));
 END
 $$;
 
