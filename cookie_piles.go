@@ -158,7 +158,7 @@ func (p *pile) join(text string, had map[string]string) (_ *batch, due time.Time
 	if p.apart -= len(text) + countedBytes; p.apart >= 0 {
 		return &batch{text: text, nonce: rand.Text()}, time.Now()
 	}
-	now, all := time.Now(), token.Merge(p.last.text, text)
+	now, all := time.Now(), token.WithoutKeys(token.Merge(p.last.text, text))
 	if now.Before(p.last.due) || all == p.last.text && onlySeen(all) {
 		p.last.text = all
 		return p.last, p.last.due

@@ -83,7 +83,7 @@ func (b *browser) token() (joined string) {
 			joined = token.Merge(joined, token.Unpack(cookie.Value, token.MaxBytes))
 		}
 	}
-	return joined
+	return token.WithoutKeys(joined)
 }
 
 // gaining answers a request whose session gains a token.
@@ -126,7 +126,7 @@ func TestOverlappingResponsesLeaveEveryPositionInCookiesThatAProxyTakes(t *testi
 			b.receive(gaining(t, request, want))
 			var all sync.WaitGroup
 			for _, i := range random.Perm(500) {
-				want = token.Merge(want, test.gained(i))
+				want = token.WithoutKeys(token.Merge(want, test.gained(i)))
 				handling, returning := random.Int64N(int64(time.Second)), random.Int64N(int64(200*time.Millisecond))
 				all.Go(func() {
 					time.Sleep(time.Duration(handling))

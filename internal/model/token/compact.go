@@ -17,6 +17,7 @@ func MaxParts(shards int) int { return 128 + 16*shards }
 //
 // Parts of different stores, databases, timelines or incarnations never merge: only a node knows how those compare.
 // Nor do a log's oldest and newest epoch: one tells a node of the seizures since, and the other of the moves before.
+// A writer's part for a whole shard keeps the oldest position that it covers beside it, as long as there is room.
 func Compact(parts []Part) []Part {
 	if len(parts) < 2 {
 		return parts
@@ -62,7 +63,7 @@ func foldEpochs(parts []Part) []Part {
 	return kept
 }
 
-// foldLogs makes one part of each era that has count of them, for as long as there is an excess,
+// foldLogs makes one part of each era that has count of them, or two of a writer's with more, for as long as there is an excess,
 // and returns what is left of that. A pass for each log would take milliseconds on an odd token.
 func foldLogs(parts []Part, count, excess int) ([]Part, int) {
 	kept := parts[:0]
@@ -70,10 +71,15 @@ func foldLogs(parts []Part, count, excess int) ([]Part, int) {
 		log := leading(parts, sameEra)
 		if parts = parts[len(log):]; len(log) == count && excess > 0 {
 			excess -= length(log)
+			oldest := oldestOf(log)
 			for _, part := range log[1:] {
 				log[0].raise(part)
 			}
-			log, log[0].Key = log[:1], nil
+			if log[0].Key = nil; count > 2 && oldest.outlasts(&log[0]) {
+				log = append(log[:0], oldest, log[0])
+			} else {
+				log = log[:1]
+			}
 			excess += length(log)
 		}
 		kept = append(kept, log...)
@@ -84,19 +90,37 @@ func foldLogs(parts []Part, count, excess int) ([]Part, int) {
 // dropCovered relies on the order: in each era, the shard's part comes before those of keys.
 func dropCovered(parts []Part) []Part {
 	kept := parts[:0]
-	first := 0 // where in kept the current era starts
-	for _, part := range parts {
-		switch last := len(kept) - 1; {
-		case last < 0 || !sameEra(kept[last], part):
-			first = len(kept)
-			kept = append(kept, part)
-		case bytes.Equal(kept[last].Key, part.Key):
-			kept[last].raise(part)
-		case len(kept[first].Key) > 0 || kept[first].Epoch < part.Epoch || kept[first].Position.LSN < part.Position.LSN:
-			kept = append(kept, part)
+	for len(parts) > 0 {
+		era := leading(parts, sameEra)
+		parts = parts[len(era):]
+		oldest, first := oldestOf(era), len(kept)
+		kept = append(kept, era[0])
+		for _, part := range era[1:] {
+			switch last := &kept[len(kept)-1]; {
+			case bytes.Equal(last.Key, part.Key):
+				last.raise(part)
+			case len(kept[first].Key) > 0 || kept[first].Epoch < part.Epoch || kept[first].Position.LSN < part.Position.LSN:
+				kept = append(kept, part)
+			}
+		}
+		if oldest.outlasts(&kept[first]) {
+			kept = slices.Insert(kept, first, oldest)
 		}
 	}
 	return kept
+}
+
+// oldestOf returns an era's lowest position, for the whole shard.
+func oldestOf(era []Part) Part {
+	oldest := slices.MinFunc(era, func(a, b Part) int { return cmp.Compare(a.Position.LSN, b.Position.LSN) })
+	oldest.Key = nil
+	return oldest
+}
+
+// outlasts reports whether a writer's oldest part stays beside one for the whole shard that covers it. A dump that
+// is restored between the two leaves the log as it was, so only the older one can tell a node of that loss.
+func (p *Part) outlasts(cover *Part) bool {
+	return p.Exact && !p.Open() && len(cover.Key) == 0 && p.Position.LSN < cover.Position.LSN
 }
 
 func dropKeys(parts []Part, excess int) []Part {

@@ -2,14 +2,21 @@ package token
 
 import "slices"
 
-// WithoutKeys returns a token that asks for at least as much and names no key. It returns the empty
-// token for one that it cannot read.
+// WithoutKeys returns a token that asks for at least as much and names no key. Cookies have no room for a writer's oldest position, so it
+// keeps only the highest of each era. It returns the empty token for one that it cannot read.
 func WithoutKeys(text string) string {
 	parts, _ := Parse(nil, []byte(text))
 	for i := range parts {
 		parts[i].Key = nil
 	}
-	return string(Append(nil, Compact(parts)))
+	parts = Compact(parts)
+	highest := parts[:0]
+	for i, part := range parts {
+		if i == len(parts)-1 || !sameEra(part, parts[i+1]) {
+			highest = append(highest, part)
+		}
+	}
+	return string(Append(nil, highest))
 }
 
 // Without returns a token less some parts, or the empty token for one that it cannot read.
