@@ -230,8 +230,17 @@ func (w *tokenWriter) stamp() {
 		text = token.WithoutKeys(text)
 	}
 	// Not every caller leaves a stranger's notes alone, so a response that asks to be kept has no report of a loss.
-	if text != "" && mayBeShared("", header) && header.Get("Cache-Control") != "no-cache" {
+	kept := mayBeShared("", header) && header.Get("Cache-Control") != "no-cache"
+	if text != "" && kept {
 		text = token.Without(text, (*token.Part).IsReport)
+	}
+	// Users with no salt can have equal tokens. Each would take a cached response for their own, and its notes for their whole past.
+	if unsalted := withoutNewSalt(w.replaces, text); unsalted != text && mayBeShared(w.request.Method, header) {
+		if _, asked := w.request.Header[TokenHeader]; kept || !asked {
+			text = unsalted
+		} else if header.Get("Cache-Control") == "" {
+			header.Set("Cache-Control", "private")
+		}
 	}
 	replaces := digest(w.replaces)
 	if added, fits := additions(w.replaces, text); fits {
@@ -256,6 +265,14 @@ func additions(request, response string) (added string, fits bool) {
 		added = strings.Join(except(parts, had), ",")
 	}
 	return added, len(added) < len(response) && len(token.Merge(normalize(request), added)) <= maxRequestBytes
+}
+
+func withoutNewSalt(request, response string) string {
+	return token.Without(response, func(part *token.Part) bool {
+		keyless := *part
+		keyless.Key = nil
+		return part.IsSalt() && !strings.Contains(request, partText(keyless))
+	})
 }
 
 func forbidStoring(response http.Header) {

@@ -199,6 +199,9 @@ func (n *Noting) Note(s *Session) {
 	}
 }
 
+// IsSalt reports whether a part is the note that makes a session's past known.
+func (p *Part) IsSalt() bool { return isSalt(*p) }
+
 func isSalt(p Part) bool { return p.IsNote() && p.source() == salt }
 
 // SpoilSalt makes a salt the note that it vouches for nothing, and reports whether the part was one.
