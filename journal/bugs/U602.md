@@ -10,7 +10,8 @@ The primary crashes, both keepers are killed 0.3 s later, and a replica is promo
 A node that hears no keeper for 2 s has not watched the run end, so it keeps that only to its last record. This is [U302](U302.md), the price of [K4](K4.md)'s fix.
 
 ## What was tried
-Nothing. To count such a gap as watched would hide a restore that falls into it.
+Nothing was built. To count such a gap as watched would hide a restore that falls into it.
+That holds even if the promoted replica had been verified, since it can follow a restored copy past what it had then. The run could be kept up to that position, which nodes would have to tell each other and etcd.
 
 ## Test
 `TestAQuorumsFailoverGivesNoAlarmThoughBothKeepersDie` is expected to fail. It passes with one keeper lost.
