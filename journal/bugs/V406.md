@@ -24,6 +24,7 @@ Nodes refuse such a table, and `freshet.publish()` notes the restore and renews 
 
 ## Still open
 With event triggers, a partition whose predecessor was detached or renamed, or dropped before a crash, shows only by its trigger or its comment, as below.
+To note a detached partition's name too was weighed, and not built. With no trigger or comment, a dump from before the detach looks like an archive from after it, whose return loses nothing.
 
 The comment comes after the rows. Until then a restored partition is like a new one that is being loaded, so a session that reads it is not told. To refuse every partition whose name is reused would end that, but would stop the whole table for those who recycle partitions.
 With no event triggers, a restore that leaves out the comment is not reported, unless it brings a whole table's triggers. That includes `pg_restore -t`, `--no-comments`, a key with a user's comment, and a dump that is older than the marks or than schema `freshet`.
