@@ -2,6 +2,7 @@ package freshet
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 )
 
@@ -12,7 +13,7 @@ const domainCookie = "freshet_domain"
 // cookieDomains returns the domains for which a response sets each cookie. The empty one is the host's own.
 func cookieDomains(r *http.Request, domain string) []string {
 	switch {
-	case domain == "", len(r.CookiesNamed(domainCookie)) > 0, strings.HasSuffix("."+ownHost(r), "."+strings.ToLower(strings.TrimPrefix(domain, "."))):
+	case domain == "", takesDomain(r, domain), strings.HasSuffix("."+ownHost(r), "."+strings.ToLower(strings.TrimPrefix(domain, "."))):
 		return []string{domain}
 	case len(r.CookiesNamed(browserCookie)) > 0:
 		return []string{""} // It was offered both.
@@ -20,8 +21,13 @@ func cookieDomains(r *http.Request, domain string) []string {
 	return []string{"", domain}
 }
 
+// takesDomain goes by the cookie's value, since another service may have set one for a wider domain.
+func takesDomain(r *http.Request, domain string) bool {
+	return slices.ContainsFunc(r.CookiesNamed(domainCookie), func(c *http.Cookie) bool { return c.Value == digest(domain) })
+}
+
 func (w *tokenWriter) offerDomain() {
-	if domain := w.session.client.cookieDomain; domain != "" && len(w.request.CookiesNamed(domainCookie)) == 0 {
-		w.setCookieFor([]string{domain}, domainCookie, "1", cookieLife)
+	if domain := w.session.client.cookieDomain; domain != "" && !takesDomain(w.request, domain) {
+		w.setCookieFor([]string{domain}, domainCookie, digest(domain), cookieLife)
 	}
 }

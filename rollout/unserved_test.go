@@ -10,7 +10,7 @@ import (
 
 func TestAKeyThatNodesDoNotServeTakesNoDoubtfulWitnessAway(t *testing.T) {
 	const ofAnotherTimeline = "f1.0.12345600000000100002.3753688800.9000000000000100"
-	fake, r := start(t, rollout.Options{Primaries: owning(primaryWith(func() string { return "" }))})
+	fake, r := start(t, rollout.Options{Share: rollout.Ready, Primaries: owning(primaryWith(func() string { return "" }))})
 	fake.Fail("trips:1", freshet.ErrInvalid)
 	session, _ := fake.Client.ResumeSession(ofAnotherTimeline)
 	_, err := rollout.Get(freshet.WithSession(t.Context(), session), r, "trips:1", server)

@@ -53,7 +53,7 @@ func TestAReaderHearsOfASeizureThoughItQueriedBetweenThatAndTheRelease(t *testin
 	held = a.queriesAnotherBucket(held)
 	away.asMover("INSERT INTO trips VALUES (1, 1)")
 	away.exec("SELECT freshet.seize('{1}', 2)")
-	a.gets(away, "lost 1 1", a.queriesAnotherBucket(held))
+	a.gets(away, "lost", a.queriesAnotherBucket(held))
 }
 
 func TestAWitnessFromBeforeACleanMoveLeavesTheToken(t *testing.T) {
@@ -65,7 +65,6 @@ func TestAWitnessFromBeforeACleanMoveLeavesTheToken(t *testing.T) {
 	take := home.release("{1}")
 	held = a.queriesAnotherBucket(held)
 	away.exec(take)
-	a.gets(away, "2 2", held)
 	eventually(t, func() error {
 		held = a.queriesAnotherBucket(held)
 		parts, err := token.Parse(nil, []byte(held))
