@@ -117,3 +117,14 @@ func TestACallerKeepsWhatAShortenedResponseHadNoRoomToRepeat(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortenedResponseRepeatsTheWritesOf48Shards(t *testing.T) {
+	request, response := httptest.NewRequest(http.MethodPost, "/", nil), httptest.NewRecorder()
+	request.Header.Set(freshet.TokenHeader, writesOf48)
+	new(freshet.Client).Middleware(adding(t, readsOf48)).ServeHTTP(response, request)
+	var broken error
+	if got := response.Header().Get(freshet.TokenHeader); token.Merge(got, writesOf48) != got {
+		broken = fmt.Errorf("a caller that only adds these %d bytes can lose the writes to an overlapping response", len(got))
+	}
+	knownbug.Expect(t, "shortened-response", broken)
+}

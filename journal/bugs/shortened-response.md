@@ -1,4 +1,4 @@
-# shortened-response: A shortened response let an overlapping one lower its position
+# shortened-response: A shortened response let an overlapping one lower its position (open for older callers)
 
 ## Found by
 A model, by reading the fix of [N605](N605.md). It was shown with the middleware and its callers, not with real nodes.
@@ -14,8 +14,12 @@ A shortened response relied on parts of the request, which an overlapping respon
 
 **A failed attempt:** to repeat them always. A page that wrote on 48 shards and then read there got 502 again.
 
-## Cost
+## Still open
 A caller that does not hold them anew, as def741c's, or whose proxy drops an empty header, is covered only while they fit.
+
+## Cost
+Such a response is longer, up to those 3 KB.
 
 ## Test
 `TestAShortenedResponseRepeatsWhatAnOverlappingOneMayLower` and `TestACallerKeepsWhatAShortenedResponseHadNoRoomToRepeat` fail without the fix.
+`TestAShortenedResponseRepeatsTheWritesOf48Shards` is expected to fail.
