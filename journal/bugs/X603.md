@@ -21,7 +21,7 @@ A new test then showed that a running node missed the note if the tables were em
 
 ## Cost
 Emptying the badge's table waits for DDL on the cached tables. With no event triggers, turning its trigger off stops reads until `freshet.publish()`.
-If no cached table's definition, file or trigger changes either, a running node sees that only at its next whole look at the catalog, up to 5 s later.
+If the triggers of no other table are turned off, and no cached table's definition or file changes, a running node sees that only at its next whole look at the catalog, up to 5 s later.
 
 ## Test
 `TestADumpOfAllTablesDataIsReportedThoughTriggersWereOff` failed before the first fix. `TestSuchARestoreIsReportedByANodeThatStartsBeforeTheSetUp`, `TestARestoreOfDataThatNoTriggerSawIsRefusedUntilItIsNoted` and `TestARunningNodeReportsARestoreOfDataThatOnlyDeletes` fail without the second.

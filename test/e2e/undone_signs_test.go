@@ -1,12 +1,9 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
-	"github.com/freshet/freshet"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -101,11 +98,7 @@ func TestARepackAfterAnUpgradeLosesNothing(t *testing.T) {
 	check(t, s.Primary().Upgrade(t.Context()))
 	s.exec("UPDATE freshet.badge SET badge = badge")
 	c.start(1)
-	_, err := c.answer(c.resume(survivor).Get, "trips:1")
-	if !errors.Is(err, freshet.ErrWriteLost) {
-		check(t, err)
-	}
-	knownbug.Expect(t, "X601", err)
+	c.reads(c.resume(survivor).Get, "trips:1", tripRow(1, 1))
 }
 
 const reloadedTrip = `{"id":1,"rev":0,"loaded":null}`

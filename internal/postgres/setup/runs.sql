@@ -80,11 +80,22 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
 $$;
 
 -- Whether the rows of some earlier marks are still those of the present ones. Two fresh clusters give one dump the same oids, so across clusters the digest is not enough.
+-- Whether the view's row is older than the view, as only after pg_upgrade. Unlike the badge's, pg_repack leaves it alone.
+CREATE OR REPLACE FUNCTION freshet.number_predates_view() RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF freshet.restore_number() IS NULL THEN
+    RETURN false;
+  END IF;
+  RETURN EXISTS (SELECT FROM freshet.restored r JOIN pg_type t ON t.typrelid = r.tableoid WHERE (r.xmin::text::bigint - t.xmin::text::bigint) & 0x80000000 <> 0);
+END
+$$;
+
 -- pg_upgrade makes the badge's table long after its row, and a restore just before.
 CREATE OR REPLACE FUNCTION freshet.same_contents(marks bigint, own bigint) RETURNS boolean
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-  SELECT marks >> 21 = own >> 21 OR marks >> 41 = own >> 41 AND EXISTS (
-    SELECT FROM freshet.badge b JOIN pg_type t ON t.typrelid = b.tableoid WHERE (b.xmin::text::bigint - t.xmin::text::bigint) & 0xFFFFFFFF > 1000000)
+  SELECT marks >> 21 = own >> 21 OR marks >> 41 = own >> 41 AND (freshet.number_predates_view() OR EXISTS (
+    SELECT FROM freshet.badge b JOIN pg_type t ON t.typrelid = b.tableoid WHERE (b.xmin::text::bigint - t.xmin::text::bigint) & 0xFFFFFFFF > 1000000))
 $$;
 
 -- The notes up to a number, and then the one that this run would make, unless that is the last of them.
