@@ -27,3 +27,4 @@ Readers' positions now [lie in their run's own log](D208.md), which moved all th
 | 20011124, lists | e1e8f7cc | A primary restarts, sends its replicas a record and is cut off from them, all between two probes. That is [the last pair of the judge's alarms](../lost-limits.md#the-alarms-that-the-judge-allows), though the new run lives on. |
 | 20009368, an unseen promotion | e1e8f7cc | A reader's position is in the log of a later run that no node saw. Not traced further. |
 | 31000023, promotions | 7a6a126d | With no interlock, A and B both take timeline 5 from one fork. Each keeper is cut off from one of them, so neither is named, and A acknowledges writes. A then restarts as a standby, which leaves B the only primary. B is named and lacks those writes, so their sessions get `LOST`. The model counts them as kept, since A is about to be promoted again. Had it not been, the keepers would have heard the same and `LOST` would be right. |
+| 41000097, scouts with look-ups | f5228dbe | A reader's token of a run that nodes watched. Not traced. |

@@ -21,3 +21,22 @@ func TestWritesAreKeptOnceASeizureOfTheirBucketIsUndone(t *testing.T) {
 	})
 	c.isToldOnce(loser, "trips:4", tripRow(4, 1))
 }
+
+// Both seizures have epoch 3.
+func TestASeizureThatWasUndoneHidesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, layout{shards: 2, settings: fourBuckets})
+	home, away := c.shards[0], c.shards[1]
+	restore := home.snapshot(home.Primary())
+	home.release("{0}")
+	home.exec("SELECT freshet.seize('{0}')")
+	c.start(1)
+	c.follows("trips:4", tripRow(4, 0))
+	restore()
+	loser := c.tokenOf(home.Primary(), 4, 1)
+	c.follows("trips:4", tripRow(4, 1))
+	home.release("{0}")
+	away.exec("SELECT freshet.seize('{0}', 2)")
+	c.follows("trips:4", tripRow(4, 0))
+	c.isToldOnce(loser, "trips:4", tripRow(4, 0))
+}

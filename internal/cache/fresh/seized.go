@@ -134,7 +134,7 @@ func (l *Layout) seizedBelow(id keyspace.Shard, bucket keyspace.Bucket) keyspace
 	switch {
 	case claim.Epoch > seizure.Epoch: // It has had the bucket since.
 		return seizure.Epoch
-	case !had || l.seizure(bucket).Shard == id:
+	case !had:
 		return 0
 	case claim.Owned && l.servesFrom(id, bucket): // The seizure has been undone.
 		return 0
