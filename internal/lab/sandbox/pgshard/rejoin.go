@@ -27,14 +27,14 @@ func (s *Shard) Rejoin(ctx context.Context, m *Member) error {
 	if !primary.Awake() {
 		return fmt.Errorf("rejoin %s: the primary, %s, is not running", m.Name, primary.Name)
 	}
-	m.Kill()
+	m.withdraw()
 	// If the caller gives up or the primary dies, a member that has begun to confirm writes must
 	// keep them.
 	if err := m.rewind(ctx, primary); err == nil || ctx.Err() != nil || !primary.Awake() {
 		return err
 	}
 	// A rewind fails when the log around the fork is gone. The member's own log has the details.
-	m.Kill()
+	m.withdraw()
 	if err := m.clone(ctx, primary); err != nil {
 		return fmt.Errorf("rejoin %s: %w", m.Name, err)
 	}
@@ -63,8 +63,13 @@ func (m *Member) withdrawIfUnsound(ctx context.Context) {
 	if m.Await(ctx, m.Name+" to accept queries", "SELECT true") == nil {
 		return
 	}
-	m.Kill()
+	m.withdraw()
 	m.needsCopy.Store(true)
+}
+
+// withdraw kills the member and takes it out of the replicas, so that no election starts it while its data is replaced.
+func (m *Member) withdraw() {
+	m.Kill()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.standby, m.upstream = false, nil

@@ -84,3 +84,16 @@ func TestAnElectionDoesNotWaitForAMemberWhoseSourceDiedAfterTheRewind(t *testing
 		rejoins(t, shard, old)
 	}
 }
+
+func TestAMemberIsNoReplicaWhileItsDataIsReplaced(t *testing.T) {
+	t.Parallel()
+	shard := pgtest.Start(t, pgtest.Options{Replicas: 1, Async: true})
+	pgtest.Exec(t, shard.Primary(), "CREATE TABLE numbers (n bigint)")
+	m := shard.Members[1]
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if shard.Rejoin(ended, m) == nil || len(shard.Replicas()) != 0 {
+		t.Fatal("a member whose rejoin was cut short counts as a replica")
+	}
+	rejoins(t, shard, m)
+}
