@@ -40,6 +40,7 @@ func TestOnlyAPartitionThatCannotBeTheShardsOwnIsLoadedWithNoAlarm(t *testing.T)
 		want   string
 	}{
 		{"another shard's rows", dumpLate(t, m, foreign), "false"},
+		{"those, at repeatable read", append([]byte("SET default_transaction_isolation = 'repeatable read';\n"), dumpLate(t, m, foreign)...), "false"},
 		{"also its own", dumpLate(t, m, own+foreign), "true"},
 		{"no rows", dumpLate(t, m, ""), "true"},
 		{"rows that it has released", released, "true"},

@@ -63,3 +63,12 @@ func TestAReadGetsNoRowsOrCodeOfATableThatTakesTheNameMeanwhile(t *testing.T) {
 		})
 	}
 }
+
+func TestAReadAsTheOwnerNeedsNoRightToTheColumnsTypes(t *testing.T) {
+	t.Parallel()
+	m := pgtest.Start(t, pgtest.Options{}).Primary()
+	pgtest.Exec(t, m, ownersCode+tripsSQL+"; INSERT INTO trips VALUES (0)")
+	pgtest.Exec(t, m, `CREATE TYPE mood AS ENUM ('calm'); REVOKE USAGE ON TYPE mood FROM PUBLIC; ALTER TABLE trips ADD r mood, ADD whole int, ADD gone int; ALTER TABLE trips DROP gone;
+		CREATE ROLE admin IN ROLE app, pg_read_all_stats; GRANT CREATE ON DATABASE postgres TO admin; GRANT freshet TO app`)
+	pgtest.Exec(t, m, "SET SESSION AUTHORIZATION admin;"+presentSetUp()+"DO $$ BEGIN ASSERT (SELECT rows FROM freshet.contents('{0}')) = 1; END $$")
+}

@@ -81,12 +81,13 @@ END
 $$;
 
 -- Returns a view of a table's rows, for a caller that will undo it. Unlike the table's name, it cannot be taken by a rename of the schema.
+-- Its one column is the whole row, since a view needs a right to each of its columns' types. The planner takes that apart again.
 CREATE OR REPLACE FUNCTION freshet.view_of(relation regclass, source text) RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   name text := format('freshet.all_rows_%s', pg_current_xact_id());
 BEGIN
-  PERFORM freshet.run_quietly(format('CREATE VIEW %s AS TABLE %s', name, source));
+  PERFORM freshet.run_quietly(format('CREATE VIEW %s AS SELECT CASE WHEN true THEN r.* END AS whole FROM %s r', name, source));
   IF NOT EXISTS (SELECT FROM pg_rewrite r JOIN pg_depend ON (classid, objid) = (r.tableoid, r.oid)
       WHERE ev_class = name::regclass AND (refclassid, refobjid) = ('pg_class'::regclass, relation)) THEN
     RAISE 'another transaction has renamed %; run this one again', source USING ERRCODE = 'serialization_failure';
@@ -101,7 +102,7 @@ DROP FUNCTION IF EXISTS freshet.ask_owner(oid, text) CASCADE;
 CREATE OR REPLACE FUNCTION freshet.ask_owner(relation regclass, query text) RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET row_security = off SET constraint_exclusion = off SET array_nulls = on AS $$
 DECLARE
-  over   CONSTANT text := 'WITH t AS (SELECT * FROM %s) %s';
+  over   CONSTANT text := 'WITH t AS (SELECT (whole).* FROM %s) %s';
   class  pg_class := (SELECT c FROM pg_class c WHERE oid = relation);
   source text     := concat(CASE class.relkind WHEN 'r' THEN 'ONLY ' END, relation);
   -- Whether the schema's owner could gain by putting another table in this one's place.
@@ -113,7 +114,7 @@ BEGIN
   IF NOT has_schema_privilege('freshet', 'CREATE') OR current_setting('transaction_read_only')::boolean
       OR NOT freshet.outranks_owner(relation) AND (class.relkind NOT IN ('r', 'p') OR NOT exposed) THEN
     PERFORM freshet.require_readable(relation);
-    EXECUTE format(over, format('%s r WHERE freshet.is_row_of(%L, CASE WHEN false THEN r.* END)', source, relation::oid), query) INTO value;
+    EXECUTE format('WITH t AS (SELECT * FROM %s r WHERE freshet.is_row_of(%L, CASE WHEN false THEN r.* END)) %s', source, relation::oid, query) INTO value;
     RETURN value;
   END IF;
   source := freshet.view_of(relation, source);

@@ -36,7 +36,7 @@ LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp SET jit = off AS $
 DECLARE
   k freshet.keys;
 BEGIN
-  IF NOT freshet.is_mover() OR NOT freshet.follows_ddl() OR freshet.keeps_snapshot() THEN
+  IF NOT freshet.is_mover() OR NOT freshet.follows_ddl() THEN
     RETURN false;
   END IF;
   SELECT * INTO k FROM freshet.tables_to_guard() g WHERE relation = pg_partition_root(part) AND relation <> part AND freshet.wants_buckets(g);
