@@ -26,3 +26,7 @@ So does 21001764 (`TestRandomFaultsWhileCopiesChange` at 1a435312). It and 21000
 ## The search for flaws
 The seed fails alike before and after the [changes for the real size](../real-size.md).
 At first every search went on past any seed that failed with this refusal, which could have hidden a new way to accuse a replica. Now [none does](lucky-flaw.md).
+
+## One of CI's seeds
+The fix of [H701](H701.md) changes what tokens hold, and with that the simulator's random draws. Seed 598 of `TestRandomPromotions` then met this refusal: two live twins with the interlock off answer a keeper in turn. No read was wrong.
+Undoing that fix made the seed pass, but only hid this bug and brought back a silent loss. So the fix stays, and that seed is expected to fail, with this refusal alone. That is no fix.

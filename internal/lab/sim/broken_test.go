@@ -25,6 +25,15 @@ func (s symptom) matches(v *check.Violation) bool {
 	return v.Promise == s.promise && regexp.MustCompile(s.detail).MatchString(v.Detail)
 }
 
+// openSeed is one of a search's own seeds that is expected to fail, in one way.
+type openSeed struct {
+	id    knownbug.ID
+	seed  uint64
+	shows func(*check.Violation) bool
+}
+
+func (f failure) is(open openSeed) bool { return f.seed == open.seed && open.shows(f.Violation) }
+
 // expectBroken ends a test of a known bug.
 func expectBroken(t *testing.T, id knownbug.ID, s Scenario, symptoms ...symptom) {
 	t.Helper()

@@ -10,7 +10,7 @@ import (
 
 func TestRandomPromotions(t *testing.T) {
 	t.Parallel()
-	keepsPromises(t, Promotions, 600)
+	keepsPromises(t, Promotions, 600, openSeed{"accused-replica", 598, accusesAReplicaForGood})
 }
 
 // The keepers always have more wants than permits, so any overlap of their rights shows at the members.

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/freshet/freshet/internal/lab/knownbug"
 )
 
 var (
@@ -82,7 +84,7 @@ func (r *Result) add(other Result) {
 }
 
 // keepsPromises runs a scenario's seeds, or those that the flags ask for.
-func keepsPromises(t *testing.T, s Scenario, seeds uint64) {
+func keepsPromises(t *testing.T, s Scenario, seeds uint64, open ...openSeed) {
 	t.Helper()
 	if *seedFlag != 0 {
 		if violation := s.Run(*seedFlag, os.Stdout).Violation; violation != nil {
@@ -97,6 +99,10 @@ func keepsPromises(t *testing.T, s Scenario, seeds uint64) {
 	}
 	failures, total := sweep(s, *firstFlag, seeds, 40)
 	for _, f := range failures {
+		if i := slices.IndexFunc(open, f.is); i >= 0 {
+			t.Run(fmt.Sprint(f.seed), func(t *testing.T) { knownbug.Expect(t, open[i].id, f.Violation) })
+			continue
+		}
 		t.Errorf("%v\nreplay: go test ./internal/lab/sim -run '^%s$' -seed %d", f.Violation, t.Name(), f.seed)
 	}
 	t.Logf("%d seeds, %v simulated in %d events: %+v", seeds, total.Elapsed, total.Events, total.Counts)
