@@ -16,13 +16,14 @@ Reading that code showed three more faults of the kind. Tests showed the first t
 - A rewound member answers no query until it has streamed what its source wrote during the rewind. If the source died first, the election waited for that member until it timed out.
 - A rewind that was cut short was run again on what it had left, which PostgreSQL's manual advises against.
 
-With the faults' times varied, one of about 250 runs showed a fifth: an election started a member whose data was being replaced.
+With the faults' times varied, one of about 250 runs showed a fifth: an election started a member whose data was being replaced. One of the next 50 showed a sixth: `replica_loss` killed an election's winner, and nothing brought it back.
 
 None is in Freshet itself.
 
 ## Fix
 - A member is copied afresh unless its data is known to be fit for `pg_rewind`. It is not if it knows a timeline that a promoted member did not, or if a rewind or a copy did not finish.
 - A member is no replica while its data is replaced, nor if it answers no query when its rejoin is cut short.
+- `replica_loss` waits for an election to end. Only the varied runs showed that, so it has no test of its own.
 - A fault spares a promoted primary until a running replica has its log, for up to 10 s.
 
 The old test is unchanged, but now prints the members' logs when it fails.

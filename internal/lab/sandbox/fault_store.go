@@ -17,6 +17,8 @@ import (
 // loseReplica kills the first running replica that suits.
 func (r *run) loseReplica(sh *shard, suits func(*member) bool) error {
 	var lost *member
+	// An election's winner that died as a replica would be left out of the shard.
+	sh.promoting.Lock()
 	sh.locked(func() {
 		awake := sh.awakeReplicas()
 		if i := slices.IndexFunc(awake, suits); i >= 0 {
@@ -25,6 +27,7 @@ func (r *run) loseReplica(sh *shard, suits func(*member) bool) error {
 			lost.Kill()
 		}
 	})
+	sh.promoting.Unlock()
 	if lost == nil {
 		return pgshard.ErrNoReplica
 	}
