@@ -3,6 +3,7 @@ package freshet
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/freshet/freshet/internal/client/dispatch"
 	"github.com/freshet/freshet/internal/client/local"
@@ -29,7 +30,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("freshet: connect: %w", err)
 	}
-	c := &Client{observe: options.Observe, noting: new(token.Noting), cookieDomain: options.CookieDomain}
+	c := &Client{observe: options.Observe, noting: new(token.Noting), cookieDomain: strings.ToLower(strings.TrimPrefix(options.CookieDomain, "."))}
 	if options.Local == "" {
 		c.dispatcher, err = dispatch.Start(ctx, settings)
 	} else {

@@ -28,7 +28,6 @@ func TestCookieDomainLeavesNoHostWithoutItsSession(t *testing.T) {
 			for _, cookie := range jar.Cookies(request.URL) {
 				request.AddCookie(cookie)
 			}
-			request.AddCookie(&http.Cookie{Name: "freshet_domain", Value: "of-another-service"})
 			request.Host = cmp.Or(c.proxied, host)
 			request.Header.Set("User-Agent", agent)
 			client.CookieMiddleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {

@@ -80,6 +80,7 @@ func partText(part token.Part) string { return string(token.Append(nil, []token.
 // replaceCookies sets what the request's cookies lacked of a token, and removes those that it has done with.
 func (w *tokenWriter) replaceCookies(text string) {
 	parts, _ := token.Parse(nil, []byte(token.WithoutKeys(text))) // A session's own token is well formed.
+	w.offerDomain(text)
 	outdated := maps.Clone(w.cookies)
 	delete(outdated, recentCookie) // That one only expires, since a later response may have renewed it.
 	var positions, reports []string
@@ -115,9 +116,6 @@ func (w *tokenWriter) replaceCookies(text string) {
 	unsaved := except(positions, carried)
 	if (len(unsaved) > 0 || w.astray) && len(w.request.CookiesNamed(browserCookie)) == 0 {
 		w.setCookie(browserCookie, newBrowserName(), cookieLife)
-	}
-	if len(unsaved) > 0 || w.astray {
-		w.offerDomain()
 	}
 	if len(unsaved) > 0 {
 		if len(except(unsaved, w.brought())) > 0 {
