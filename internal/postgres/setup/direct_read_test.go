@@ -13,7 +13,7 @@ func TestNoCodeOfTheNodesRoleIsAddedUnderAMovesRead(t *testing.T) {
 	pgtest.Exec(t, m, moversGrants(t)+"ALTER FUNCTION note OWNER TO freshet")
 	mover, owner := pgtest.Connect(t, m.DSN), pgtest.Connect(t, m.DSN)
 	const asMoversRole = "SET SESSION AUTHORIZATION mover; "
-	run(t, mover, asMoversRole+"BEGIN; SELECT freshet.lock_tables_to_move(), freshet.require_readable('trips')")
+	run(t, mover, asMoversRole+"BEGIN; SELECT freshet.contents('{0}')")
 	run(t, owner, asOwner+"CREATE INDEX ON trips (lower(status)); SET statement_timeout = '1min'")
 	for _, migration := range []string{
 		"CREATE INDEX ON trips (status) WHERE note() = 0",
@@ -29,7 +29,7 @@ func TestNoCodeOfTheNodesRoleIsAddedUnderAMovesRead(t *testing.T) {
 
 	// A mover reads such an owner's table only if it trusts that owner too.
 	pgtest.Exec(t, m, "GRANT freshet TO app")
-	run(t, mover, "BEGIN; SELECT freshet.lock_tables_to_move()")
+	run(t, mover, "BEGIN; LOCK freshet.direct_reads, trips IN ACCESS SHARE MODE")
 	run(t, owner, "CREATE INDEX ON trips (status) WHERE note() = 0")
 }
 
@@ -71,4 +71,14 @@ func TestAReadAsTheOwnerNeedsNoRightToTheColumnsTypes(t *testing.T) {
 	pgtest.Exec(t, m, `CREATE TYPE mood AS ENUM ('calm'); REVOKE USAGE ON TYPE mood FROM PUBLIC; ALTER TABLE trips ADD r mood, ADD whole int, ADD gone int; ALTER TABLE trips DROP gone;
 		CREATE ROLE admin IN ROLE app, pg_read_all_stats; GRANT CREATE ON DATABASE postgres TO admin; GRANT freshet TO app`)
 	pgtest.Exec(t, m, "SET SESSION AUTHORIZATION admin;"+presentSetUp()+"DO $$ BEGIN ASSERT (SELECT rows FROM freshet.contents('{0}')) = 1; END $$")
+}
+
+func TestTwoIndexesAreBuiltSideBySideOnATableWithTheNodesCode(t *testing.T) {
+	t.Parallel()
+	m := startWithSchema(t, specOf(1), ownersCode+tripsSQL)
+	pgtest.Exec(t, m, "ALTER FUNCTION note OWNER TO freshet; CREATE INDEX ON trips (status) WHERE note() = 0")
+	first := pgtest.Connect(t, m.DSN)
+	run(t, first, "BEGIN; LOCK trips IN SHARE MODE")
+	pgtest.Exec(t, m, "SET lock_timeout = '10s'; CREATE INDEX one ON trips (status)")
+	run(t, first, "CREATE INDEX other ON trips (status); COMMIT")
 }

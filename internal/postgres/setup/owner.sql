@@ -96,6 +96,15 @@ BEGIN
 END
 $$;
 
+-- It is only ever locked: see freshet.vet_code. To lock the table there would deadlock two builds of indexes.
+DO $$
+BEGIN
+  IF to_regclass('freshet.direct_reads') IS NULL THEN
+    CREATE VIEW freshet.direct_reads AS SELECT NULL::integer AS unused WHERE false;
+  END IF;
+END
+$$;
+
 DROP FUNCTION IF EXISTS freshet.ask_owner(oid, text) CASCADE;
 
 -- Returns the one value of a query, which must be text. It calls the table's rows t. It may keep no lock, and changes nothing.
@@ -113,6 +122,7 @@ BEGIN
   -- A mover or a read-only transaction can neither take the owner's rights nor make a view, so it reads as a node does.
   IF NOT has_schema_privilege('freshet', 'CREATE') OR current_setting('transaction_read_only')::boolean
       OR NOT freshet.outranks_owner(relation) AND (class.relkind NOT IN ('r', 'p') OR NOT exposed) THEN
+    LOCK freshet.direct_reads IN ACCESS SHARE MODE;
     PERFORM freshet.require_readable(relation);
     EXECUTE format('WITH t AS (SELECT * FROM %s r WHERE freshet.is_row_of(%L, CASE WHEN false THEN r.* END)) %s', source, relation::oid, query) INTO value;
     RETURN value;

@@ -99,19 +99,15 @@ END
 $$;
 
 -- Fails if a cached table, or a part of it, has code that nodes would not run. Movers and administrators do not run that of the nodes' role either,
--- but could be between their check and their plan. So unless they had to trust every owner, this waits until they have let go of the table.
+-- but could be between their check and their plan. So unless they had to trust every owner, this waits until their transactions have ended.
 CREATE OR REPLACE FUNCTION freshet.vet_code(cached regclass, part regclass) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
   PERFORM freshet.refuse_foreign_code(part, NULL);
 EXCEPTION WHEN insufficient_privilege THEN
   PERFORM freshet.refuse_foreign_code(part, freshet.cache_role());
-  IF EXISTS (SELECT FROM freshet.tree(cached) below JOIN pg_class ON oid = below WHERE freshet.is_outsider(freshet.real_owner(relowner), freshet.cache_role()))
-      AND (SELECT relkind IN ('r', 'p') FROM pg_class WHERE oid = cached) THEN
-    EXECUTE format('LOCK ONLY %s', cached);
-    IF NOT EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = cached AND mode = 'AccessExclusiveLock') THEN
-      RAISE '% was replaced while Freshet waited for it; try again', cached USING ERRCODE = 'serialization_failure';
-    END IF;
+  IF EXISTS (SELECT FROM freshet.tree(cached) below JOIN pg_class ON oid = below WHERE freshet.is_outsider(freshet.real_owner(relowner), freshet.cache_role())) THEN
+    LOCK freshet.direct_reads;
   END IF;
 END
 $$;
