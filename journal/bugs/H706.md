@@ -10,10 +10,11 @@ A failover discarded a seizure, and the bucket's old shard was served again. Eac
 The record of a seizure only rises. All tokens of a shard that still owned the bucket from before it counted as left behind, on the assumption that such a shard is not served.
 
 ## Fix
-They do not while the bucket is served from that very shard. It has never given the bucket up, so its own log tells what it has lost.
+While the bucket is served from that very shard, only tokens from before its present claim do. For the rest, its own log tells what it has lost.
+At first none did, which hid a loss: see [V703](V703.md).
 
 ## Cost
-None. If that bucket moves later, tokens from before that move can still get `LOST` once, as after the seizure.
+If that bucket moves later, tokens from before that move can still get `LOST` once, as after the seizure.
 
 ## Test
 `TestWritesAreKeptOnceASeizureOfTheirBucketIsUndone` got `LOST` without the fix.

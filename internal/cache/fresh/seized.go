@@ -136,9 +136,7 @@ func (l *Layout) seizedBelow(id keyspace.Shard, bucket keyspace.Bucket) keyspace
 		return seizure.Epoch
 	case !had:
 		return 0
-	case claim.Owned && l.servesFrom(id, bucket): // The seizure has been undone.
-		return 0
-	case claim.Owned:
+	case claim.Owned && !l.servesFrom(id, bucket): // Otherwise the seizure was undone, though its record may hide a lower one.
 		return math.MaxUint64
 	}
 	return claim.Epoch
