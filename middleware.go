@@ -227,7 +227,7 @@ func (w *tokenWriter) stamp() {
 		}
 	}
 	if text != "" && mayBeShared(w.request.Method, header) {
-		text = token.WithoutKeys(text)
+		text = token.ForWholeShards(text)
 	}
 	// Not every caller leaves a stranger's notes alone, so a response that asks to be kept has no report of a loss.
 	kept := mayBeShared("", header) && header.Get("Cache-Control") != "no-cache"

@@ -11,6 +11,7 @@ Such a restore keeps the run and the log, so only a position from before it show
 
 ## Fix
 A writer's part for a whole shard keeps the oldest position that it covers beside it. That holds in nodes, `join` and the Go client. Past 512 bytes it is given up, so no long token grows.
+At first `Middleware` still dropped it from a response that a cache might keep (W703, found by an independent tester, a model).
 
 ## Still open
 Cookies, the browser's script, and any client that drops the lower of two parts, as the protocol allows. So is a second write under the same key, which reads as that write, but for a look-up's key can hide another row's loss. A read's parts merge as before.
@@ -22,4 +23,4 @@ To raise the shard's epoch at a restore would mend every client, and was not bui
 A session that commits twice between reads, with tokens for a whole shard, carries one more part of about 55 bytes for that shard.
 
 ## Test
-`TestAWriteAfterADumpsRestoreDoesNotHideAnEarlierOnesLoss` got the older row without the fix, and its last check is expected to fail. `TestAWritersOldestPositionOutlastsAPartForItsWholeShard` has the merging.
+`TestAWriteAfterADumpsRestoreDoesNotHideAnEarlierOnesLoss` got the older row without the fix, and its last check is expected to fail. `TestAWritersOldestPositionOutlastsAPartForItsWholeShard` has the merging, and `TestAResponseThatMayBeSharedKeepsAWritersOldestPosition` the response.

@@ -2,14 +2,20 @@ package token
 
 import "slices"
 
-// WithoutKeys returns a token that asks for at least as much and names no key. Cookies have no room for a writer's oldest position, so it
-// keeps only the highest of each era. It returns the empty token for one that it cannot read.
-func WithoutKeys(text string) string {
+// ForWholeShards returns a token that asks for at least as much and names no key. It returns the empty token for one that it cannot read.
+func ForWholeShards(text string) string { return string(Append(nil, keyless(text))) }
+
+func keyless(text string) []Part {
 	parts, _ := Parse(nil, []byte(text))
 	for i := range parts {
 		parts[i].Key = nil
 	}
-	parts = Compact(parts)
+	return Compact(parts)
+}
+
+// WithoutKeys is ForWholeShards for cookies. They have no room for a writer's oldest position, so it keeps only the highest of each era.
+func WithoutKeys(text string) string {
+	parts := keyless(text)
 	highest := parts[:0]
 	for i, part := range parts {
 		if i == len(parts)-1 || !sameEra(part, parts[i+1]) {
