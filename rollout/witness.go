@@ -63,8 +63,11 @@ func (s *session) witnessed(ctx context.Context, key string, query func(strayRep
 	// A witness of this epoch does not say that the session read before a bucket changed hands.
 	for _, part := range parts {
 		if part.Queried() && replaced(part) && s.primaries.mayHaveLostABucket(ctx, present, part.Epoch) {
-			elder := present.witness()
-			elder.Epoch = part.Epoch
+			elder := part // A new position would escape the note of its report.
+			if !present.has(part) {
+				elder = present.witness()
+				elder.Epoch = part.Epoch
+			}
 			s.witnesses = append(s.witnesses, elder)
 		}
 	}

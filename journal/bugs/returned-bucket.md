@@ -19,6 +19,8 @@ The next version believed what a silent shard had said before its seizure (Y606,
 A query of any other key there still replaced the shard's witness with one of the present epoch, which no longer said that the session had read before the bucket left.
 A witness of the old epoch now stays beside it, until each bucket that has moved since has an owner, and no shard has ever seized one of them. Tokens can hold both since [H702](H702.md).
 
+**A wrong guess** (W704, an independent tester, a model): each query moved that witness to the present position. An overlapping poll's then escaped the note of the report, and the loss was reported at every read. It now moves only to a new run.
+
 ## Cost
 At a share of 0 with no node, a bucket that was ever seized gives `ErrWriteLost` once to a session with an earlier part of its new shard. So does any moved bucket while another shard is silent. If the seizing shard has been removed, only nodes can know.
 During a move, and after a seizure until its report, a session has two witnesses of that shard.

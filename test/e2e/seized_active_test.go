@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/freshet/freshet"
@@ -50,7 +51,11 @@ func TestAReaderHearsOfASeizureThoughItQueriedBetweenThatAndTheRelease(t *testin
 	away, home := a.shards[0], a.shards[1]
 	held := a.sessions(home, 2)[1]
 	home.release("{1}")
-	held = a.queriesAnotherBucket(held)
+	seen := token.Without(held, (*token.Part).IsNote)
+	// The note of a report names a position, and must match that in an overlapping response.
+	if held = a.queriesAnotherBucket(held); !strings.Contains(held, seen) {
+		t.Errorf("%s has become %s", seen, held)
+	}
 	away.asMover("INSERT INTO trips VALUES (1, 1)")
 	away.exec("SELECT freshet.seize('{1}', 2)")
 	a.gets(away, "lost", a.queriesAnotherBucket(held))
