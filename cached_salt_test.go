@@ -19,6 +19,9 @@ func TestNoResponseThatACacheMayKeepMakesAPastKnown(t *testing.T) {
 		{"", "", false, false},
 		{"", "private", true, true},
 		{"no-cache", "no-cache", true, true},
+		{"no-cache, must-revalidate", "no-cache, must-revalidate", true, true},
+		{"public, max-age=0", "public, max-age=0", true, true},
+		{"max-age=0, s-maxage=60", "max-age=0, s-maxage=60", true, false},
 		{"private", "private", false, true},
 	} {
 		request, response := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()

@@ -236,7 +236,7 @@ func (w *tokenWriter) stamp() {
 	}
 	// Users with no salt can have equal tokens. Each would take a cached response for their own, and its notes for their whole past.
 	if unsalted := withoutNewSalt(w.replaces, text); unsalted != text && mayBeShared(w.request.Method, header) {
-		if _, asked := w.request.Header[TokenHeader]; kept || !asked {
+		if _, asked := w.request.Header[TokenHeader]; kept && !isStaleAtOnce(header) || !asked {
 			text = unsalted
 		} else if header.Get("Cache-Control") == "" {
 			header.Set("Cache-Control", "private")
@@ -297,6 +297,24 @@ func speaksToCDN(name string) bool {
 	return strings.HasSuffix(name, "-Cache-Control") || name == "Surrogate-Control" || name == "X-Accel-Expires"
 }
 
+func cacheControl(response http.Header) string {
+	return strings.ToLower(strings.ReplaceAll(strings.Join(response.Values("Cache-Control"), ","), " ", ""))
+}
+
+// isStaleAtOnce reports whether a shared cache must ask again before each use of a response.
+func isStaleAtOnce(response http.Header) bool {
+	control := cacheControl(response)
+	if strings.Contains(control, "s-maxage") || slices.ContainsFunc(slices.Collect(maps.Keys(response)), speaksToCDN) {
+		return false
+	}
+	if expires := response.Get("Expires"); control == "" && expires != "" {
+		at, _ := http.ParseTime(expires) // One that is no date, such as 0, has passed.
+		return !at.After(time.Now())
+	}
+	directives := strings.Split(control, ",")
+	return slices.Contains(directives, "no-cache") || slices.Contains(directives, "max-age=0")
+}
+
 // mayBeShared reports whether a cache that serves other users might keep a response.
 func mayBeShared(method string, response http.Header) bool {
 	for name := range response {
@@ -304,7 +322,7 @@ func mayBeShared(method string, response http.Header) bool {
 			return true
 		}
 	}
-	control := strings.ToLower(strings.ReplaceAll(strings.Join(response.Values("Cache-Control"), ","), " ", ""))
+	control := cacheControl(response)
 	directives := strings.Split(control, ",")
 	switch {
 	case slices.Contains(directives, "public") || strings.Contains(control, "s-maxage"):

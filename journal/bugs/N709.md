@@ -13,6 +13,8 @@ Every empty token has one hash, so the caller took that response's notes for its
 No response that a shared cache may keep brings a new salt. One that asks to be kept, or whose request had no token header, leaves it out. Any other `GET` with no `Cache-Control` is marked `private`.
 To leave it out of those too would keep a session that only reads on the primary for good.
 
+**A wrong guess** (W705, found by an independent tester, a model): only a bare `no-cache` was taken not to ask for that. With `max-age=0` or `no-cache, must-revalidate`, sessions never left the primary.
+
 ## Cost
 Under `rollout`, a session that fetches only public pages stays on the primary, and a session's first response can be `private`.
 
