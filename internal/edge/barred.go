@@ -17,13 +17,13 @@ const (
 	noTransactions  = "Freshet has no transactions: use a plain pipeline, or MGET"
 )
 
-// refusesBarred leaves out a command that is barred, and reports whether it did.
+// refusesBarred fails a command that is barred, and reports whether it did.
 func (s *connection) refusesBarred(c *command) bool {
 	switch {
 	case s.bar == notBarred || c != nil && c.unbarred:
 		return false
 	case s.bar == inTransaction:
-		s.w.Simple("QUEUED") // After an error, phpredis would never send EXEC.
+		s.w.Error("ERR " + noTransactions)
 	case c != nil && c.name == "client": // as in Redis, CLIENT CACHING outlasts these
 		return false
 	default:

@@ -4,11 +4,11 @@ import "testing"
 
 func TestATransactionFailsAsAWholeAndRunsNothing(t *testing.T) {
 	onBothLinks(t, Options{}, func(t *testing.T, h *harness) {
-		const queued = "+QUEUED"
+		const refused = "-ERR Freshet has no transactions..."
 		c := h.dial()
 		c.send("MULTI", "GET miss:1", "MGET hit:1 hit:2", "MULTI", "NOPE", "FRESHET 1", "EXEC", "EXEC", "MULTI", "GET hit:1", "DISCARD", "DISCARD")
-		c.expect("+OK", queued, queued, "-ERR MULTI calls...", queued, queued, "-EXECABORT Freshet has no transactions...", "-ERR EXEC without MULTI",
-			"+OK", queued, "+OK", "-ERR DISCARD without MULTI")
+		c.expect("+OK", refused, refused, "-ERR MULTI calls...", refused, refused, "-EXECABORT...", "-ERR EXEC without MULTI",
+			"+OK", refused, "+OK", "-ERR DISCARD without MULTI")
 		if tries := h.tries.Load(); tries > 0 {
 			t.Errorf("%d reads ran", tries)
 		}
@@ -27,7 +27,7 @@ func TestAReadThatTheClientWouldCacheIsRefused(t *testing.T) {
 		c.send("CLIENT CACHING YES", "CLIENT SETNAME a", "GET hit:1")
 		c.expect(refused, "+OK", refused)
 		c.send("CLIENT CACHING YES", "MULTI", "PTTL hit:1", "GET hit:1", "EXEC", "GET hit:3")
-		c.expect(refused, "+OK", "+QUEUED", "+QUEUED", "-EXECABORT...", "hit:3")
+		c.expect(refused, "+OK", "-ERR...", "-ERR...", "-EXECABORT...", "hit:3")
 	})
 }
 

@@ -1,19 +1,16 @@
-# N705: A refused transaction left phpredis's connection in it for good
+# N705: A refused transaction leaves phpredis's connection in it for good (open)
 
 ## Found by
 An independent tester (a model), on real processes.
 
-## How it showed
-After one `multi()`, 20 of 20 reads of a row gave `false`.
+## How it shows
+After one `multi()`, 20 of 20 reads of a row gave `false`, each with the error "Freshet has no transactions". A new client recovers.
 
 ## Cause
-Since [N18](N18.md), commands behind `MULTI` got errors. phpredis then sent neither `EXEC` nor `DISCARD`.
+Since [N18](N18.md), commands behind `MULTI` get errors. phpredis then sends neither `EXEC` nor `DISCARD`.
 
-## Fix
-They get `QUEUED`, as from Redis. They still never run, and `EXEC` fails with the reason.
-
-## Cost
-The error of rueidis's `DoCache` says only that `EXEC` was aborted.
+## What was tried
+`QUEUED` for each command, and `EXECABORT` at the end. That caused [W706](W706.md), and was undone. To answer `EXEC` with one error for each command was not tried.
 
 ## Test
-`TestATransactionFailsAsAWholeAndRunsNothing` now expects those replies. With phpredis 5.3 itself, `exec()` throws, and the next 40 reads were right in each of four runs. Before, the first gave `false`.
+`TestAClientThatEndsNoRefusedTransactionReadsOn` is expected to fail. It sends what phpredis does.
