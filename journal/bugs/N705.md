@@ -10,7 +10,7 @@ After one `multi()`, 20 of 20 reads of a row gave `false`, each with the error "
 Since [N18](N18.md), commands behind `MULTI` get errors. phpredis then sends neither `EXEC` nor `DISCARD`.
 
 ## What was tried
-`QUEUED` for each command, and `EXECABORT` at the end. That caused [W706](W706.md), and was undone. To answer `EXEC` with one error for each command was not tried.
+`QUEUED` for each command, and `EXECABORT` at the end. That caused [W706](W706.md), and was undone. To answer `EXEC` with one error for each command suited phpredis against a tester's mock, but was not built or tried with other clients.
 
 ## Test
 `TestAClientThatEndsNoRefusedTransactionReadsOn` is expected to fail. It sends what phpredis does.
