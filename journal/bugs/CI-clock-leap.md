@@ -16,3 +16,8 @@ None. The test demands that one stream outlives each restart, and no answer was 
 
 ## Test
 It then passed 24 of 24 under the race detector.
+
+## A lock that ended a millisecond early
+In CI at a4712253, `TestAFrozenHolderLosesItsLocksAndLearnsOfIt` measured 999.05 ms of a lock's 1 s. By the order of the log, its package ran at about the time of such a leap.
+PostgreSQL leaves the alarm of an earlier timeout pending, and when that rings, asks the wall clock whether the present one is due. After a leap it is, so the session ends a second after the query before the last. That fits, but we did not stage it.
+The test now measures by the wall clock, as the server does, with the same limit.

@@ -56,7 +56,7 @@ func TestAFrozenHolderLosesItsLocksAndLearnsOfIt(t *testing.T) {
 	for _, m := range shard.Members {
 		frozen, successor := openAsNode(t, shard, m), open(t, shard, m)
 		frozen.take(both)
-		sent := time.Now()
+		sent := time.Now().Round(0) // The server's timeouts go by the wall clock.
 		frozen.take(both)
 		shardtest.Await(t, "the successor has the locks", func() bool { return successor.take(both).Locked == both })
 		if held := time.Since(sent); held < LockLifetime {
