@@ -32,7 +32,8 @@ The old test is unchanged, but now prints the members' logs when it fails.
 The first test of the reused number passed without the fix. Its old primary was behind the new one, so it stopped streaming at once, and was copied after 20 s. It is now ahead.
 
 ## Cost
-A second fault of a shard's primary starts one query later, or as much later as a replica needs to follow.
+A second fault of a shard's primary starts one query later, or as much later as a replica needs to follow, and keeps its length.
+So runs of real nodes in the sandbox no longer meet a new primary that dies unfollowed, or a replica that is killed in mid-election. The simulator and the staged end-to-end tests make their own faults.
 
 ## Test
 `TestAPrimaryRejoinsOneWhoseTimelineHasTheSameNumber`, `TestAnElectionDoesNotWaitForAMemberWhoseSourceDiedAfterTheRewind` and `TestAFaultSparesANewPrimaryUntilAReplicaHasItsLog` each failed without the fix. So did `TestAMemberIsNoReplicaWhileItsDataIsReplaced`.

@@ -35,7 +35,7 @@ func (s *Sandbox) Fault(ctx context.Context, f workload.Fault) error {
 	defer cancel()
 	defer context.AfterFunc(s.life, cancel)()
 
-	r := &run{Sandbox: s, Fault: f, waits: waits, began: time.Now()}
+	r := &run{Sandbox: s, Fault: f, waits: waits, began: time.Now(), notices: new(sync.WaitGroup)}
 	outcome := make(chan error, 1)
 	started := s.background(func() {
 		s.report("%s begins", f)
@@ -98,7 +98,7 @@ type run struct {
 	// waits ends when the fault is to hurry to its end.
 	waits   context.Context
 	began   time.Time
-	notices sync.WaitGroup
+	notices *sync.WaitGroup
 }
 
 func (r *run) execute() error {
@@ -180,6 +180,13 @@ func (r *run) node() *node { return r.allNodes()[r.Node] }
 
 // wait waits, unless the fault is to hurry.
 func (r *run) wait(d time.Duration) { _ = sleep(r.waits, d) }
+
+// fromNow returns the fault with its times counted anew, for one that had to wait for its target.
+func (r *run) fromNow() *run {
+	later := *r
+	later.began = time.Now()
+	return &later
+}
 
 // until waits for a time that counts from the fault's beginning.
 func (r *run) until(at workload.Seconds) { r.wait(at.Duration() - time.Since(r.began)) }

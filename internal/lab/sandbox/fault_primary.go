@@ -31,6 +31,7 @@ func (sh *shard) followedPrimary(ctx context.Context) *member {
 
 func (r *run) crashPrimary(sh *shard) error {
 	old := sh.followedPrimary(r.life)
+	r = r.fromNow()
 	old.Kill()
 	sh.newTerm()
 	r.report("%s is killed", old.Name)
@@ -47,6 +48,7 @@ func (r *run) crashPrimary(sh *shard) error {
 // isolatePrimary makes the primary fall silent for a while, by the given means.
 func (r *run) isolatePrimary(sh *shard, isolate func(*member) (undo func())) error {
 	old := sh.followedPrimary(r.life)
+	r = r.fromNow()
 	undo := isolate(old)
 	sh.newTerm()
 	r.report("%s is silent", old.Name)
@@ -86,6 +88,7 @@ func (sh *shard) pause(m *member) (undo func()) {
 
 func (r *run) leaveZombie(sh *shard) error {
 	old := sh.followedPrimary(r.life)
+	r = r.fromNow()
 	defer old.allButTier.Shut()()
 	sh.newTerm()
 	if err := r.replace(sh, old); err != nil {
@@ -162,7 +165,7 @@ func (r *run) replace(sh *shard, old *member) error {
 			r.announce(sh, sh.primary())
 			break
 		}
-		// Another fault may kill a replica in mid-election.
+		// Another fault may stop a member in mid-election.
 		if attempt == 3 || r.life.Err() != nil {
 			return err
 		}

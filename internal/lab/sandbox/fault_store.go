@@ -19,6 +19,7 @@ func (r *run) loseReplica(sh *shard, suits func(*member) bool) error {
 	var lost *member
 	// An election's winner that died as a replica would be left out of the shard.
 	sh.promoting.Lock()
+	r = r.fromNow()
 	sh.locked(func() {
 		awake := sh.awakeReplicas()
 		if i := slices.IndexFunc(awake, suits); i >= 0 {
