@@ -59,3 +59,31 @@ func TestARenamedPartitionsRestoreIsNotedWithNoTriggersOrComments(t *testing.T) 
 	}
 	knownbug.Expect(t, "V406", missed)
 }
+
+func TestATableThatIsRenamedIntoPlaceWhileUnfitIsNotRestored(t *testing.T) {
+	t.Parallel()
+	m := start(t, specOf(1), 0)
+	pgtest.Exec(t, m, dropEventTriggers)
+	pgtest.Exec(t, m, "CREATE TABLE copy AS TABLE trips; DROP TABLE trips; ALTER TABLE copy RENAME TO trips; SELECT freshet.publish()")
+	pgtest.Exec(t, m, "ALTER TABLE trips ADD PRIMARY KEY (id); SELECT freshet.publish()")
+	var broken error
+	if pgtest.Value[bool](t, m, "SELECT "+isRestored) {
+		broken = errors.New("a restore was noted")
+	}
+	knownbug.Expect(t, "U701", broken)
+}
+
+func TestTwoTablesWithTheNodesCodeAreMigratedSideBySide(t *testing.T) {
+	t.Parallel()
+	spec := shardtest.SpecOf(t, 1, "{name: trips}", "{name: other}")
+	m := startWithSchema(t, spec, ownersCode+tripsSQL+"; CREATE TABLE other (LIKE trips INCLUDING ALL)")
+	pgtest.Exec(t, m, "ALTER FUNCTION note OWNER TO freshet; CREATE INDEX ON trips (status) WHERE note() = 0; CREATE INDEX ON other (status) WHERE note() = 0")
+	first := pgtest.Connect(t, m.DSN)
+	run(t, first, "BEGIN; ALTER TABLE trips ADD memo text")
+	second := queue(t, m, 1, "ALTER TABLE other ADD memo text")
+	_, err := first.Exec(t.Context(), "SELECT FROM other; COMMIT")
+	if err = cmp.Or(err, <-second); err != nil && postgres.SQLState(err) != "40P01" {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "U702", err)
+}
