@@ -3,6 +3,7 @@ package freshet
 import (
 	"errors"
 
+	"github.com/freshet/freshet/internal/client/commit"
 	"github.com/freshet/freshet/internal/client/dispatch"
 )
 
@@ -33,26 +34,26 @@ var (
 // commit. None is pgconn.SafeToRetry.
 var (
 	// ErrNotCommitted says that the call committed nothing.
-	ErrNotCommitted = errors.New("the transaction did not commit")
+	ErrNotCommitted = commit.ErrNotCommitted
 	// ErrCommitUnknown says that the connection failed at a moment that leaves the outcome open,
 	// or that the transaction had ended before the call.
-	ErrCommitUnknown = errors.New("the transaction may have committed")
+	ErrCommitUnknown = commit.ErrCommitUnknown
 	// ErrUnacknowledged says that the primary committed, but without the durability that the
 	// shard is declared to have. A failover may undo the write, and no promise covers it.
 	//
 	// The wait for a replica was cancelled, or synchronous_commit was too low, if only by SET LOCAL. Or the
 	// connection failed just after the commit. Or the transaction wrote nothing, as a retry may, and the
 	// replicas did not get the commits before it.
-	ErrUnacknowledged = errors.New("the transaction committed on the primary, but is not acknowledged")
+	ErrUnacknowledged = commit.ErrUnacknowledged
 	// ErrNoToken says that the commit is acknowledged, but the session does not cover it. Strict
 	// reads reflect it at once, and other reads within 2 s. The set-up is missing, or freshet.token raised an error.
-	ErrNoToken = errors.New("the transaction committed, but gave no token")
+	ErrNoToken = commit.ErrNoToken
 )
 
 // ErrWrongShard says that a transaction committed on a shard that does not own one of its keys.
 // Do not repeat the transaction: it has taken effect there, but the cache and the key's owner may
 // never see it. Such an error also matches ErrNoToken, or ErrUnacknowledged if synchronous_commit was turned down or the wait for a replica was cancelled.
-var ErrWrongShard = errors.New("the shard does not own a key")
+var ErrWrongShard = commit.ErrWrongShard
 
 // Retryable reports whether a read, or Connect, may succeed if tried again after a short pause.
 // It is false for the errors of Session.Write: only the caller knows whether a write can be

@@ -1,14 +1,13 @@
 package freshet
 
 import (
-	"cmp"
 	"context"
-	"errors"
+	"database/sql"
 	"fmt"
-	"slices"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/freshet/freshet/internal/client/commit"
 )
 
 // DB begins transactions on one shard's primary: a *pgxpool.Pool, a *pgxpool.Conn or a *pgx.Conn.
@@ -20,28 +19,20 @@ type DB interface {
 // Tx is the transaction of Session.Write, which also ends it.
 type Tx struct {
 	pgx.Tx
-	keys       []string
-	rolledBack bool
-	release    func()
+	owned commit.Owned
 }
 
 // Changed names cached keys that the transaction changes. Name all of them or none. With none the
 // session covers the whole shard, which is always right, but makes its reads of other keys wait if
 // the shard lags.
-func (tx *Tx) Changed(keys ...string) { tx.keys = append(tx.keys, keys...) }
-
-var errOwnedByWrite = errors.New("this transaction belongs to Session.Write: return nil to commit it, or an error to roll it back")
+func (tx *Tx) Changed(keys ...string) { tx.owned.Keys = append(tx.owned.Keys, keys...) }
 
 // Commit does nothing but return an error. Return nil to Session.Write instead.
-func (*Tx) Commit(context.Context) error { return errOwnedByWrite }
+func (*Tx) Commit(context.Context) error { return commit.ErrOwnedByWrite }
 
 // Rollback undoes the transaction, and makes Session.Write return ErrNotCommitted.
 func (tx *Tx) Rollback(ctx context.Context) error {
-	tx.rolledBack = tx.rolledBack || isOpen(tx.Tx)
-	if tx.release != nil {
-		defer tx.release()
-	}
-	return tx.Tx.Rollback(ctx)
+	return tx.owned.Rollback(ctx, tx.Tx)
 }
 
 // Write runs change in a transaction, commits that if change returns nil, and makes the session's
@@ -64,60 +55,60 @@ func (s *Session) Write(ctx context.Context, db DB, change func(*Tx) error) erro
 
 // WriteTx is Write with options, such as the isolation level.
 func (s *Session) WriteTx(ctx context.Context, db DB, options pgx.TxOptions, change func(*Tx) error) error {
-	return s.cover(transact(ctx, db, options, change))
+	tx := new(Tx)
+	return s.cover(commit.Write(ctx, db, options, &tx.owned, func(begun pgx.Tx) error {
+		tx.Tx = begun
+		return change(tx)
+	}))
 }
 
-func transact(ctx context.Context, db DB, options pgx.TxOptions, change func(*Tx) error) (token string, err error) {
-	if inTransaction(db) {
-		return "", fmt.Errorf("%w: the connection is in another transaction, which this one would commit", ErrNotCommitted)
+// Commit is for a transaction that other code has begun; prefer Write. It commits tx in place of
+// tx.Commit, with the errors of Write. The keys are those of Tx.Changed.
+//
+// Tx must be the outermost transaction, not a savepoint. Once it has committed, its connection is
+// free and its statements fail. One more tx.Commit, as by pgx.BeginFunc, does nothing and returns nil.
+// A tx.Rollback returns pgx.ErrTxClosed, as usual.
+//
+// Commit depends on pgx's internals. It refuses, before it commits, a release that has changed them, and a
+// wrapper of pgx.Tx that does not pass LargeObjects on.
+//
+// Give the wait for the transaction's connection an earlier deadline than the write, as Write does. Otherwise,
+// after a stall, each write can get a connection just in time to lose it, and none commits while the load lasts.
+func (s *Session) Commit(ctx context.Context, tx pgx.Tx, keys ...string) error {
+	if _, owned := tx.(*Tx); owned {
+		return s.cover("", fmt.Errorf("%w: %w", ErrNotCommitted, commit.ErrOwnedByWrite))
 	}
-	db, release, err := acquire(ctx, db)
+	return s.cover(commit.Begun(ctx, tx, keys))
+}
+
+// CommitSQL is Commit for package database/sql, and takes one more round trip. The transaction must
+// come from pgx's driver, github.com/jackc/pgx/v5/stdlib: no other shows that a commit's wait for a
+// replica was cancelled. With another, it is rolled back.
+//
+// The second round trip ends an empty transaction. If that is not done 1 s after ctx has ended, the
+// connection is closed, and the call returns the commit's outcome.
+func (s *Session) CommitSQL(ctx context.Context, tx *sql.Tx, keys ...string) error {
+	return s.cover(commit.SQL(ctx, tx, keys))
+}
+
+// cover ends a commit, whose token the session gains.
+func (s *Session) cover(token string, err error) error {
+	if err == nil {
+		s.noting().Note(s.tokens())
+		if err = s.tokens().Add(token); err != nil {
+			err = fmt.Errorf("%w: %w", ErrNoToken, err)
+		}
+	}
 	if err != nil {
-		return "", notCommitted(err)
+		return commitError{err}
 	}
-	defer release()
-	// A wrapper may keep the context for as long as the transaction.
-	beginning, giveUp := context.WithCancel(ctx)
-	defer giveUp()
-	begun, err := beginInTime(beginning, giveUp, db, options)
-	if err != nil {
-		return "", notCommitted(err)
-	}
-	defer rollBack(ctx, begun)
-
-	tx := &Tx{Tx: begun, release: release}
-	err = change(tx)
-	switch {
-	case tx.rolledBack:
-		return "", notCommitted(cmp.Or(err, errors.New("it was rolled back by tx.Rollback")))
-	case !isOpen(begun):
-		return "", fmt.Errorf("%w: it was ended before Write could end it: %w", ErrCommitUnknown, plain(cmp.Or(err, errOwnedByWrite)))
-	case err != nil:
-		return "", notCommitted(err)
-	}
-	reply, err := commitAndClose(ctx, begun, options.CommitQuery, tx.keys)
-	return reply.token, err
+	return nil
 }
 
-// isOpen reports whether neither a call nor a statement has ended tx.
-func isOpen(tx pgx.Tx) bool { return !isClosed(tx) && tx.Conn().PgConn().TxStatus() != 'I' }
+// commitError keeps a driver's claim that a retry is safe from pgconn.SafeToRetry. That claim is
+// about the step that failed, and not about the commit before it.
+type commitError struct{ cause error }
 
-// inTransaction reports whether db is a single connection that is in a transaction. PostgreSQL only warns of a second BEGIN.
-func inTransaction(db DB) bool {
-	if held, ok := db.(interface{ Conn() *pgx.Conn }); ok {
-		db = held.Conn()
-	}
-	conn, single := db.(interface{ PgConn() *pgconn.PgConn })
-	return single && !conn.PgConn().IsClosed() && conn.PgConn().TxStatus() != 'I'
-}
-
-func notCommitted(cause error) error { return fmt.Errorf("%w: %w", ErrNotCommitted, plain(cause)) }
-
-// plain keeps only the text of an error that tells of another commit, so that errors.Is finds one outcome.
-func plain(err error) error {
-	outcomes := []error{ErrNotCommitted, ErrCommitUnknown, ErrUnacknowledged, ErrNoToken}
-	if slices.ContainsFunc(outcomes, func(outcome error) bool { return errors.Is(err, outcome) }) {
-		return errors.New(err.Error())
-	}
-	return err
-}
+func (e commitError) Error() string   { return "freshet: commit: " + e.cause.Error() }
+func (e commitError) Unwrap() error   { return e.cause }
+func (commitError) SafeToRetry() bool { return false }

@@ -5,7 +5,7 @@ This is the earlier design, with a pacer and lanes. [client-wake-ups](client-wak
 **Problem.** At 125,000 reads a second over four nodes, a read's own work is small. System calls and
 thread wake-ups are the cost, in the client and in the nodes.
 
-**Method.** `go test -run '^$' -bench . .` reads a 400-byte row from four real edge servers in a second
+**Method.** `go test -run '^$' -bench . ./test/goclient` reads a 400-byte row from four real edge servers in a second
 process. The machine had 32 virtual cores and was shared, with load averages from 6 to 160, so only
 figures within one table compare. They are medians of three alternating runs unless marked.
 

@@ -4,7 +4,7 @@
 [earlier client](client-batching.md) sent each to the node that held its key: nearly every read was a packet and a wake-up at both ends. To save some, its
 sending loop slept up to 300 µs between batches, which a handler with three reads in a row pays three times.
 
-**Method.** `go test -run '^$' -bench Applications -benchtime 1x .` starts applications as processes of four processors, each making 10,000 reads a second, in front
+**Method.** `go test -run '^$' -bench Applications -benchtime 1x ./test/goclient` starts applications as processes of four processors, each making 10,000 reads a second, in front
 of real edge servers with a constant row of 570 bytes. Figures are medians of three alternating runs on 32 EPYC vCPUs with nothing else running. Cells are
 applications' cores; nodes' cores; p50; p99 in ms, from the moment of the call. The generators alone take 2.1 cores with 40 applications, and 0.7 with 12.
 

@@ -49,7 +49,7 @@ In those runs each shard had 31,000 reads and 625 writes a second. Freshet took 
 
 A fill of one key through PgBouncer costs its member about ten times as much as a direct one †.
 
-`go test -run '^$' -bench TokenCost .` † times the backend of a one-row transaction, over that on a table which is not cached. The ranges span six kinds of key and both `acks`.
+`go test -run '^$' -bench TokenCost ./test/commit` † times the backend of a one-row transaction, over that on a table which is not cached. The ranges span six kinds of key and both `acks`.
 
 | With | Now | Before tokens were compiled into plans | Target |
 | --- | --- | --- | --- |
@@ -146,7 +146,7 @@ All of these are †, on real PostgreSQL. A row that names no workload comes fro
 | A cold start of 16 shards, with the store and the load on the same six cores (`faults/cold-short-of-cpu.yaml`, one run) | Answers only rise | 35% answered in the 2nd second, 69% in the 10th and 79% in the 20th. The generator sent 3% of calls late, which fails the run. Before [shedding](../docs/architecture.md#the-origin-limit), on a busier machine, 0 to 7% throughout. |
 | A node of one core is offered twice its capacity, in rows of 16 KB (nine runs) | 80% of its capacity answered | 71% (52 to 96), **missed** |
 | Ten times its capacity (eight runs) | The same | 91% (62 to 117). The capacity itself varied by half between runs. |
-| Twice and ten times, for a stand-in node that works 20 µs on each small row and has no store (`go test -bench Overload .`) | The same | 94 to 100% of its 47,000 reads for each second of CPU time that it got |
+| Twice and ten times, for a stand-in node that works 20 µs on each small row and has no store (`go test -bench Overload ./test/goclient`) | The same | 94 to 100% of its 47,000 reads for each second of CPU time that it got |
 | After the overloads with large rows, at half its capacity | Normal within 1 s | 1.1 s (0.5 to 1.4, and over 3 in two runs), **missed** |
 | One of six nodes is killed at 70% of what they sustain | `lost_s` 0.05 | 0.23 (0.03 to 1.05), **missed**. The 5 s before the kill lost 0.04 to 0.17. |
 | Multi-gets of 50 cold keys at 1.1 times the origin limit | 15% of calls fail | 13.2% (13.0 to 13.9) |

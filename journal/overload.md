@@ -60,7 +60,7 @@ over a fifth of the timeout, and down to 8 while they take over half. It never g
 holder, or wait in the client. One is shed once it has waited half its time, or at once if a standing queue would take a quarter. A burst that can be served in time
 is therefore never shed. Pings carry the count of shed reads, so that the node's status shows them.
 
-`go test -run '^$' -bench Overload -benchtime 1x .` has ten applications and a node of one processor that can serve about 47,000 reads a second.
+`go test -run '^$' -bench Overload -benchtime 1x ./test/goclient` has ten applications and a node of one processor that can serve about 47,000 reads a second.
 These are medians of three alternating runs, on 32 EPYC vCPUs, of a first version that kept replies within 100 ms.
 
 | Offered, a second | Answered before | With windows | Their p50; p99, ms |

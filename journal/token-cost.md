@@ -5,7 +5,7 @@ Only a number under `modulo` had a short cut. Any other key read the catalog at 
 
 ## Where it stands
 
-`go test -run '^$' -bench TokenCost -benchtime 6x .` on two cores of a busy EPYC, with PostgreSQL 18, one writer and a superuser. A plain transaction takes about 300 µs.
+`go test -run '^$' -bench TokenCost -benchtime 6x ./test/commit` on two cores of a busy EPYC, with PostgreSQL 18, one writer and a superuser. A plain transaction takes about 300 µs.
 Cells are ratios to it: before, **after** (its worst run), as medians of three runs in turn. Runs differ by 0.2 or more.
 The floor is the interlock with `COMMIT; SELECT pg_current_wal_flush_lsn()`, which checks nothing. It alone takes all that the target allows.
 

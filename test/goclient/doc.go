@@ -1,0 +1,2 @@
+// Package goclient tests the Go client's reads against real edge servers, whose caches are scripted.
+package goclient
