@@ -58,10 +58,8 @@ func (p *primary) awaitFlush(ctx context.Context, r run) (run, error) {
 	f := p.lastFlush.Load()
 	if f == nil || f.incarnation != r.incarnation || f.snapshot != r.snapshot {
 		next, err := p.flushing.since(ctx, r.at)
-		switch f = &next; {
-		case notSetUp(err): // That of format 2 cannot wait.
-			return r, nil
-		case err == nil && f.incarnation != r.incarnation:
+		f = &next
+		if err == nil && f.incarnation != r.incarnation {
 			err = errRestarted
 		}
 		if err != nil {

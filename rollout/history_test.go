@@ -19,11 +19,11 @@ func TestAHistoryThatFailsIsNotTakenForNoSetUp(t *testing.T) {
 		if strings.Contains(sql, "freshet.history()") {
 			return &pgconn.PgError{Code: "42883", Message: "a function is missing"}
 		}
-		err := healthy(ctx, sql, into...)
-		if strings.Contains(sql, "pg_current_wal_insert_lsn") {
-			reflect.ValueOf(into[8]).Elem().SetBool(true)
+		if strings.Contains(sql, "to_regproc") {
+			reflect.ValueOf(into[0]).Elem().SetBool(true)
+			reflect.ValueOf(into[1]).Elem().SetBool(true)
 		}
-		return err
+		return healthy(ctx, sql, into...)
 	}}})
 	fake.Fail("trips:1", freshet.ErrRefused)
 	session, _ := fake.Client.ResumeSession("")

@@ -12,7 +12,7 @@ import (
 
 // A primary vouches for a part by what it shows now, so every process gets the same answer. It never calls one lost: see verdict.go.
 
-// past is the answer of freshet.history(). A set-up from before that function gives only Recovered and Age.
+// past is the answer of freshet.history().
 type past struct {
 	Notes []origin.Note
 	// Restored is where a table was last restored from a dump. Restoring says that one has been since, at no known position.

@@ -29,60 +29,62 @@ type run struct {
 	// It answered by at, and was a primary by began.
 	at, began time.Time
 	past
-	hasHistory bool
 }
 
 const (
 	runSQL = `SELECT id, coalesce(badge, 0), (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint,
   ('x' || pg_walfile_name('0/1'))::bit(32)::bigint, (pg_current_wal_insert_lsn() - '0/0')::bigint, (pg_current_wal_flush_lsn() - '0/0')::bigint,
-  epoch, coalesce(freshet.database_id(), 0)::bigint, to_regproc('freshet.history') IS NOT NULL, %s::text, pg_current_snapshot()::text
+  epoch, coalesce(freshet.database_id(), 0)::bigint, freshet.history()::text, pg_current_snapshot()::text
 FROM freshet.shard LEFT JOIN freshet.badge b ON b.shard = id`
 
-	noHistorySQL = `json_build_object('Recovered', pg_last_wal_replay_lsn() IS NOT NULL,
-  'Age', CASE WHEN pg_last_wal_replay_lsn() IS NULL THEN (extract(epoch FROM now() - pg_postmaster_start_time()) * 1e9)::bigint END)`
+	setUpSQL = `SELECT to_regclass('freshet.shard') IS NOT NULL, to_regproc('freshet.history') IS NOT NULL`
 )
+
+var errOldSetUp = errors.New("its set-up is from release 0.4 or older; run the SQL of this release's freshet setup there")
 
 // askRun takes a database with no set-up for one that has no key, and vouches for nothing.
 func (p *primary) askRun(ctx context.Context) (run, error) {
 	last := p.runs.last()
-	withHistory := last.hasHistory
-	now, err := p.describe(ctx, withHistory)
-	if withHistory && notSetUp(err) {
-		withHistory = false
-		now, err = p.describe(ctx, withHistory)
-	}
-	if err == nil && now.hasHistory && !withHistory {
-		if now, err = p.describe(ctx, true); err != nil {
-			return run{}, err
-		}
-	}
+	now, err := p.describe(ctx)
 	if now.sameRun(last) && last.began.Before(now.began) {
 		now.began = last.began
 	}
-	if now.routes = last.routes; err == nil && (!now.continues(last) || time.Since(now.routes.at) > spread) {
+	now.routes = last.routes
+	if err == nil && (!now.continues(last) || time.Since(now.routes.at) > spread) {
 		now.routes, err = p.askRoutes(ctx)
 	}
 	if notSetUp(err) {
-		now = run{at: time.Now(), routes: noRoutes(p.shard)}
-	} else if err != nil {
+		now, err = run{at: time.Now(), routes: noRoutes(p.shard)}, unlessNoSetUp(ctx, p.ask, err)
+	}
+	if err != nil {
 		return run{}, err
 	}
 	p.runs.add(now)
 	return now, nil
 }
 
+// unlessNoSetUp explains the failure of a statement that missed something of Freshet's. It returns nil if the database has no set-up at all.
+func unlessNoSetUp(ctx context.Context, ask Primary, failure error) error {
+	var isSetUp, isCurrent bool
+	switch err := ask(ctx, setUpSQL, &isSetUp, &isCurrent); {
+	case err != nil:
+		return err
+	case !isSetUp:
+		return nil
+	case !isCurrent:
+		return errOldSetUp
+	}
+	return failure
+}
+
 // describe gives all of a run but its routes.
-func (p *primary) describe(ctx context.Context, withHistory bool) (run, error) {
+func (p *primary) describe(ctx context.Context) (run, error) {
 	var (
 		shard, badge, booted, timeline, end, flushed, epoch, database int64
-		hasHistory                                                    bool
 		snapshot                                                      string
 	)
-	source, text := noHistorySQL, "{}"
-	if withHistory {
-		source = "freshet.history()"
-	}
-	switch err := p.ask(ctx, fmt.Sprintf(runSQL, source), &shard, &badge, &booted, &timeline, &end, &flushed, &epoch, &database, &hasHistory, &text, &snapshot); {
+	history := "{}"
+	switch err := p.ask(ctx, runSQL, &shard, &badge, &booted, &timeline, &end, &flushed, &epoch, &database, &history, &snapshot); {
 	case err != nil:
 		return run{}, err
 	case int(shard) != p.shard:
@@ -90,10 +92,9 @@ func (p *primary) describe(ctx context.Context, withHistory bool) (run, error) {
 	}
 	now := run{
 		badge: keyspace.Badge(badge), incarnation: token.IncarnationOf(origin.ServerTime(booted)), database: token.Database(database), epoch: keyspace.Epoch(epoch),
-		end: wal.Position{Timeline: wal.Timeline(timeline), LSN: wal.LSN(max(end, flushed))}, flushed: wal.LSN(flushed), at: time.Now(), hasHistory: hasHistory,
-		snapshot: snapshot,
+		end: wal.Position{Timeline: wal.Timeline(timeline), LSN: wal.LSN(max(end, flushed))}, flushed: wal.LSN(flushed), at: time.Now(), snapshot: snapshot,
 	}
-	err := json.Unmarshal([]byte(text), &now.past)
+	err := json.Unmarshal([]byte(history), &now.past)
 	now.began = now.at.Add(-max(now.Age, 0))
 	return now, err
 }
@@ -140,11 +141,8 @@ func (r run) continues(earlier run) bool {
 // witness returns a part for all that is acknowledged so far.
 func (r run) witness() token.Part {
 	part := token.Part{
-		Shard: r.routes.shard, Badge: r.badge, Epoch: r.epoch, Incarnation: r.incarnation, Database: r.database,
+		Shard: r.routes.shard, Badge: r.badge, Epoch: r.epoch, Incarnation: r.incarnation, Database: cmp.Or(r.database, token.Unnamed),
 		Position: wal.Position{Timeline: r.end.Timeline, LSN: r.flushed},
-	}
-	if r.hasHistory { // Nodes that are older than that set-up would take this for another database.
-		part.Database = cmp.Or(r.database, token.Unnamed)
 	}
 	if floor := r.floor(); floor != wal.Never {
 		part.Position.LSN = max(r.flushed, floor) // This very question may have made the note.

@@ -79,7 +79,8 @@ func (s *session) witnessed(ctx context.Context, key string, query func(strayRep
 		s.witnesses = nil
 		return nil
 	}
-	if s.witnesses = append(s.witnesses, present.witness()); present.hasHistory && s.client.Stats().Nodes == 0 {
+	s.witnesses = append(s.witnesses, present.witness())
+	if s.client.Stats().Nodes == 0 {
 		p.record(ctx, present)
 	}
 	return nil

@@ -2,14 +2,12 @@ package rollout
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/freshettest"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -60,18 +58,10 @@ func TestAtZeroASessionDoesNotWaitForEverForNodesThatRefuse(t *testing.T) {
 }
 
 func TestAWitnessIsKnownAsOneThoughItsDatabaseHasNoName(t *testing.T) {
-	part := run{incarnation: token.IncarnationOf(1), end: wal.Position{Timeline: 1}, hasHistory: true}.witness()
+	part := run{incarnation: token.IncarnationOf(1), end: wal.Position{Timeline: 1}}.witness()
 	if parsed, _ := token.Parse(nil, token.Append(nil, []token.Part{part})); !parsed[0].Queried() || parsed[0].NamesDatabase() {
 		t.Errorf("%+v counts as a read from Freshet, or as another database's", parsed)
 	}
-}
-
-func TestAWitnessIsKnownAsOneUnderFormat4ThoughItsDatabaseHasNoName(t *testing.T) {
-	var broken error
-	if part := (run{incarnation: token.IncarnationOf(1), end: wal.Position{Timeline: 1}}).witness(); !part.Queried() {
-		broken = errors.New("it counts as a read from Freshet")
-	}
-	knownbug.Expect(t, "Y411", broken)
 }
 
 func TestOnlyWithNoNodeDoesAWitnessOverstay(t *testing.T) {

@@ -10,10 +10,10 @@ It answered 10 of a session's 20 reads.
 [The position of a query](query-only-loss.md) is known by naming its database, which such a set-up cannot.
 
 ## Fix
-One name of a database is set aside for such positions, and nodes judge them as if they had none. Def741c's nodes would report a loss, so it is used only under the new set-up, which follows their upgrade.
+One name of a database is set aside for such positions, and nodes judge them as if they had none. Release 0.4's nodes would have reported a loss, so the bug stayed open under that release's set-up. `rollout` now refuses such a set-up, and says to run the new one.
 
 ## Cost
 None.
 
 ## Test
-`TestAWitnessIsKnownAsOneThoughItsDatabaseHasNoName`. Under def741c's set-up the bug is open, and `TestAWitnessIsKnownAsOneUnderFormat4ThoughItsDatabaseHasNoName` is expected to fail.
+`TestAWitnessIsKnownAsOneThoughItsDatabaseHasNoName`. `TestAtZeroAnOldSetUpIsNamedAndAMissingOneStopsNoQuery` has the refusal.

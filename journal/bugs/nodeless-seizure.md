@@ -23,5 +23,5 @@ One SQL function as the only judge was considered. Nodes also know what they saw
 The question after each query reads up to 15 notes. In one run of each on a busy machine, a session's read took 0.93 ms, and 0.32 ms before. Each process asks every primary once in 2 s while it has queries. At 0 with no node, a reader from before a crash gets `ErrWriteLost` once.
 
 ## Test
-`TestWithNoNodeASeizureIsToldFromAMove`, `TestWithNoNodeARestartIsToldFromARestore`, `TestWithNoNodeARestoredDumpIsReported` and `TestAtZeroAnOlderSetUpOrNoneStopsNoQuery`.
+`TestWithNoNodeASeizureIsToldFromAMove`, `TestWithNoNodeARestartIsToldFromARestore`, `TestWithNoNodeARestoredDumpIsReported` and `TestAtZeroAnOldSetUpIsNamedAndAMissingOneStopsNoQuery`.
 `TestAQueryDoesNotHideARestoreThatNoEventTriggerSaw` covers [birthmarks](V406.md).

@@ -143,15 +143,14 @@ func TestAReplicasAnswerIsNotGivenWhileNothingCanSayWhatItShowed(t *testing.T) {
 	check(t, complain(errors.Is(err, freshet.ErrRefused), "got %v", err))
 }
 
-func TestAtZeroAnOlderSetUpOrNoneStopsNoQuery(t *testing.T) {
+func TestAtZeroAnOldSetUpIsNamedAndAMissingOneStopsNoQuery(t *testing.T) {
 	t.Parallel()
 	a := withNoNode(t, solo)
 	s := a.shards[0]
-	s.exec("DROP FUNCTION freshet.history")
 	sessions := a.sessions(s, 1)
-	a.gets(s, "1 1", sessions...)
-	s.restart(s.Primary())
-	a.gets(s, "1 1", sessions[1])
+	s.exec("DROP FUNCTION freshet.history") // Release 0.4 had none.
+	_, _, err := a.read(s, "")
+	check(t, complain(errors.Is(err, freshet.ErrRefused) && strings.Contains(err.Error(), "run the SQL of this release's freshet setup"), "got %v", err))
 	s.exec("SET session_replication_role = replica; DROP SCHEMA freshet CASCADE")
 	a.gets(s, "1 1", "")
 	a.gets(s, "lost 1 1", sessions...)
