@@ -30,7 +30,7 @@ const (
 	// maxOutdated is how many positions that the session has done with may stay beside others.
 	maxOutdated = 56
 	maxPassed   = 8
-	// A value is packed if it has over maxPlainBytes, or the whole token twice that. Def741c cannot unpack, so short ones stay plain.
+	// A value is packed if it has over maxPlainBytes, or the whole token twice that. Short values stay readable, since they crowd no header.
 	maxPlainBytes = 1 << 10
 	// maxCookies is more than a browser keeps, and bounds the work of unpacking.
 	maxCookies = 400

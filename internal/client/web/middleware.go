@@ -1,29 +1,13 @@
 package web
 
 import (
-	"bufio"
-	"hash/fnv"
-	"io"
-	"maps"
-	"net"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/token"
 )
-
-// TokenHeader carries a session's token in HTTP requests and responses.
-const TokenHeader = "Freshet-Token"
-
-// replacesHeader is in a response whose token continues that of the request, and holds its digest.
-const replacesHeader = "Freshet-Token-Replaces"
-
-// locationHeader is in a request whose caller follows redirects itself, and then takes the place of Location.
-// A script cannot otherwise see a redirect, or the token in it.
-const locationHeader = "Freshet-Location"
 
 // maxRepeatedBytes is the longest token that a browser gets in both a cookie and a header. Nginx takes 4 KB of headers, which one of 64 shards nearly fills.
 const maxRepeatedBytes = 1 << 10
@@ -67,86 +51,6 @@ func (m Middleware) Serve(w http.ResponseWriter, r *http.Request, session *Sessi
 	stamped.received = session.carry(received)
 	m.Next.ServeHTTP(stamped, r)
 	stamped.stamp()
-}
-
-// headerToken returns the token of a request or a response.
-func headerToken(header http.Header) string {
-	return normalize(strings.Join(header.Values(TokenHeader), ","))
-}
-
-// normalize drops empty parts, and the spaces with which a proxy may join repeated headers.
-func normalize(text string) string {
-	return strings.Join(strings.FieldsFunc(text, func(r rune) bool { return r == ',' || r == ' ' }), ",")
-}
-
-// addLong is Add for a caller that only joins tokens, and so may outgrow their limit.
-func (s *Session) addLong(text string) error {
-	for _, piece := range token.Split(text, token.MaxBytes) {
-		if err := s.Add(piece); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// digest names a token in replacesHeader.
-func digest(token string) string {
-	hash := fnv.New64a()
-	_, _ = io.WriteString(hash, token)
-	return strconv.FormatUint(hash.Sum64(), 16)
-}
-
-// carried is the token in a request's header, and what of the session the response may replace.
-type carried struct {
-	header string
-	sent   token.Sent
-}
-
-// carry notes that a request leaves with a token. Its response may replace the session's tokens
-// only if those are all in the request.
-func (s *Session) carry(header string) carried {
-	sent := s.Tokens.Carry()
-	if short, _ := token.Join(normalize(header)); sent.Text != header && sent.Text != short {
-		sent = token.Sent{}
-	}
-	return carried{header, sent}
-}
-
-// merge takes in the token of a response. The session forgets what the response leaves out only
-// if the server says that it started from the request's token.
-func (s *Session) merge(request carried, method string, response http.Header) error {
-	next := headerToken(response)
-	if _, err := token.Join(next); err != nil {
-		return err
-	}
-	if _, present := response[TokenHeader]; present && response.Get(replacesHeader) == digest(request.header) {
-		s.Tokens.Return(request.sent, next)
-		return nil
-	}
-	if slices.Equal(response[replacesHeader], []string{""}) {
-		// It has only its additions, and still relies on the request's parts.
-		s.Tokens.Return(token.Sent{}, token.Merge(normalize(request.header), next))
-		return nil
-	}
-	if replaces := response.Get(replacesHeader); isRead(method) && replaces != "" && replaces != digest("") {
-		// It continues another token, so a cache has kept it. That user's losses are not this one's.
-		// Or a gateway passes it on, whose Transport has taken its parts already.
-		held := s.Token()
-		return s.Add(token.Opened(token.Without(next, func(part *token.Part) bool { return part.IsNote() || token.Merge(held, partText(*part)) == held })))
-	}
-	return s.addStrangers(response)
-}
-
-func isRead(method string) bool {
-	return method == http.MethodGet || method == http.MethodHead
-}
-
-// addStrangers takes the token of a response that may be a cache's. Its notes would be of another user's reads.
-func (s *Session) addStrangers(response http.Header) error {
-	if response.Get(replacesHeader) == "" {
-		return s.Add(headerToken(response)) // A handler has set it.
-	}
-	return s.Add(token.Without(headerToken(response), (*token.Part).IsNote))
 }
 
 // tokenWriter sets the token header at the last moment.
@@ -246,11 +150,6 @@ func withoutNewSalt(request, response string) string {
 	})
 }
 
-func forbidStoring(response http.Header) {
-	maps.DeleteFunc(response, func(name string, _ []string) bool { return speaksToCDN(name) })
-	response.Set("Cache-Control", "no-store")
-}
-
 // newReports names the notes of reports that a response's token has, and its request's lacked.
 func newReports(request, response string) (names []string) {
 	parts, _ := token.Parse(nil, []byte(response)) // A session's own token is well formed.
@@ -262,97 +161,3 @@ func newReports(request, response string) (names []string) {
 	}
 	return names
 }
-
-// speaksToCDN reports whether a header overrides Cache-Control there.
-func speaksToCDN(name string) bool {
-	return strings.HasSuffix(name, "-Cache-Control") || name == "Surrogate-Control" || name == "X-Accel-Expires"
-}
-
-func cacheControl(response http.Header) string {
-	return strings.ToLower(strings.ReplaceAll(strings.Join(response.Values("Cache-Control"), ","), " ", ""))
-}
-
-// isStaleAtOnce reports whether a shared cache must ask again before each use of a response.
-func isStaleAtOnce(response http.Header) bool {
-	control := cacheControl(response)
-	if strings.Contains(control, "s-maxage") || slices.ContainsFunc(slices.Collect(maps.Keys(response)), speaksToCDN) {
-		return false
-	}
-	if expires := response.Get("Expires"); control == "" && expires != "" {
-		at, _ := http.ParseTime(expires) // One that is no date, such as 0, has passed.
-		return !at.After(time.Now())
-	}
-	directives := strings.Split(control, ",")
-	return slices.Contains(directives, "no-cache") || slices.Contains(directives, "max-age=0")
-}
-
-// mayBeShared reports whether a cache that serves other users might keep a response.
-func mayBeShared(method string, response http.Header) bool {
-	for name := range response {
-		if speaksToCDN(name) {
-			return true
-		}
-	}
-	control := cacheControl(response)
-	directives := strings.Split(control, ",")
-	switch {
-	case slices.Contains(directives, "public") || strings.Contains(control, "s-maxage"):
-		return true
-	case slices.Contains(directives, "private") || slices.Contains(directives, "no-store"):
-		return false
-	}
-	return isRead(method) || control != "" || response.Get("Expires") != ""
-}
-
-func (w *tokenWriter) WriteHeader(status int) {
-	// After an informational status the handler may still commit.
-	if status >= http.StatusOK || status == http.StatusSwitchingProtocols {
-		w.stamp()
-	}
-	if redirects(status) && w.request.Header.Get(locationHeader) != "" {
-		if header := w.Header(); header.Get("Location") != "" {
-			header.Set(locationHeader, relative(header.Get("Location"), w.request))
-			header.Del("Location")
-			header.Set("Cache-Control", "no-store") // other callers could not follow it
-		}
-	}
-	w.ResponseWriter.WriteHeader(w.statusFor(status))
-}
-
-// relative leaves a request's own origin out of a URL. That may be the address behind a proxy, which corrects only Location.
-func relative(location string, r *http.Request) string {
-	origin := "http://" + r.Host
-	if r.TLS != nil {
-		origin = "https://" + r.Host
-	}
-	// A browser would take what follows a second slash of either kind, or a tab, for a host.
-	if path, own := strings.CutPrefix(location, origin+"/"); own && strings.IndexAny(path, "/\\\t") != 0 {
-		return "/" + path
-	}
-	return location
-}
-
-func redirects(status int) bool {
-	return slices.Contains([]int{
-		http.StatusMovedPermanently, http.StatusFound, http.StatusSeeOther, http.StatusTemporaryRedirect, http.StatusPermanentRedirect,
-	}, status)
-}
-
-func (w *tokenWriter) Write(p []byte) (int, error) {
-	w.stamp()
-	return w.ResponseWriter.Write(p)
-}
-
-func (w *tokenWriter) Flush() {
-	w.stamp()
-	_ = http.NewResponseController(w.ResponseWriter).Flush()
-}
-
-// Hijack is here because WebSocket libraries ask for it by type assertion.
-func (w *tokenWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
-	w.stamp()
-	return http.NewResponseController(w.ResponseWriter).Hijack()
-}
-
-// Unwrap lets http.ResponseController reach the rest of the writer's abilities.
-func (w *tokenWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
