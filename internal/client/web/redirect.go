@@ -61,3 +61,22 @@ var defaultPorts = map[string]string{"http": ":80", "https": ":443"}
 func hostOf(u *url.URL) string {
 	return strings.TrimSuffix(strings.ToLower(u.Host), defaultPorts[u.Scheme])
 }
+
+// relative leaves a request's own origin out of a URL. That may be the address behind a proxy, which corrects only Location.
+func relative(location string, r *http.Request) string {
+	origin := "http://" + r.Host
+	if r.TLS != nil {
+		origin = "https://" + r.Host
+	}
+	// A browser would take what follows a second slash of either kind, or a tab, for a host.
+	if path, own := strings.CutPrefix(location, origin+"/"); own && strings.IndexAny(path, "/\\\t") != 0 {
+		return "/" + path
+	}
+	return location
+}
+
+func redirects(status int) bool {
+	return slices.Contains([]int{
+		http.StatusMovedPermanently, http.StatusFound, http.StatusSeeOther, http.StatusTemporaryRedirect, http.StatusPermanentRedirect,
+	}, status)
+}

@@ -2,11 +2,16 @@ package web
 
 import (
 	"bufio"
+	"context"
+	"io"
 	"net"
 	"net/http"
-	"slices"
-	"strings"
+	"time"
 )
+
+// Frameworks ask a writer for its optional methods by type assertion, and some panic if one is missing. So tokenWriter
+// has every method of package net/http's own writers. If the wrapped writer lacks one, the call does the same work
+// another way, or returns http.ErrNotSupported. Each method that can send the headers stamps them first.
 
 func (w *tokenWriter) WriteHeader(status int) {
 	// After an informational status the handler may still commit.
@@ -23,40 +28,80 @@ func (w *tokenWriter) WriteHeader(status int) {
 	w.ResponseWriter.WriteHeader(w.statusFor(status))
 }
 
-// relative leaves a request's own origin out of a URL. That may be the address behind a proxy, which corrects only Location.
-func relative(location string, r *http.Request) string {
-	origin := "http://" + r.Host
-	if r.TLS != nil {
-		origin = "https://" + r.Host
-	}
-	// A browser would take what follows a second slash of either kind, or a tab, for a host.
-	if path, own := strings.CutPrefix(location, origin+"/"); own && strings.IndexAny(path, "/\\\t") != 0 {
-		return "/" + path
-	}
-	return location
-}
-
-func redirects(status int) bool {
-	return slices.Contains([]int{
-		http.StatusMovedPermanently, http.StatusFound, http.StatusSeeOther, http.StatusTemporaryRedirect, http.StatusPermanentRedirect,
-	}, status)
-}
-
 func (w *tokenWriter) Write(p []byte) (int, error) {
 	w.stamp()
 	return w.ResponseWriter.Write(p)
 }
 
-func (w *tokenWriter) Flush() {
+func (w *tokenWriter) WriteString(s string) (int, error) {
 	w.stamp()
-	_ = http.NewResponseController(w.ResponseWriter).Flush()
+	return io.WriteString(w.ResponseWriter, s)
 }
 
-// Hijack is here because WebSocket libraries ask for it by type assertion.
+// sniffedBytes is how much of a body package net/http looks at to guess its type.
+const sniffedBytes = 512
+
+// ReadFrom keeps the server's sendfile. The first bytes go through Write, since the source may commit before it gives any.
+func (w *tokenWriter) ReadFrom(source io.Reader) (int64, error) {
+	var first int64
+	if !w.stamped {
+		var err error
+		first, err = io.Copy(struct{ io.Writer }{w}, io.LimitReader(source, sniffedBytes))
+		if err != nil || first < sniffedBytes {
+			return first, err
+		}
+	}
+	rest, err := io.Copy(w.ResponseWriter, source)
+	return first + rest, err
+}
+
+func (w *tokenWriter) Flush() { _ = w.FlushError() }
+
+func (w *tokenWriter) FlushError() error {
+	w.stamp()
+	return w.control().Flush()
+}
+
 func (w *tokenWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	w.stamp()
-	return http.NewResponseController(w.ResponseWriter).Hijack()
+	return w.control().Hijack()
 }
 
-// Unwrap lets http.ResponseController reach the rest of the writer's abilities.
+func (w *tokenWriter) SetReadDeadline(at time.Time) error  { return w.control().SetReadDeadline(at) }
+func (w *tokenWriter) SetWriteDeadline(at time.Time) error { return w.control().SetWriteDeadline(at) }
+func (w *tokenWriter) EnableFullDuplex() error             { return w.control().EnableFullDuplex() }
+
+func (w *tokenWriter) Push(target string, options *http.PushOptions) error {
+	if pusher, found := find[http.Pusher](w.ResponseWriter); found {
+		return pusher.Push(target, options)
+	}
+	return http.ErrNotSupported
+}
+
+func (w *tokenWriter) CloseNotify() <-chan bool {
+	if notifier, found := find[interface{ CloseNotify() <-chan bool }](w.ResponseWriter); found {
+		return notifier.CloseNotify()
+	}
+	gone := make(chan bool, 1)
+	context.AfterFunc(w.request.Context(), func() { gone <- true })
+	return gone
+}
+
+// Unwrap reaches what only the wrapped writer has, such as a framework's own methods.
 func (w *tokenWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w *tokenWriter) control() *http.ResponseController {
+	return http.NewResponseController(w.ResponseWriter)
+}
+
+// find unwraps a writer until it has some methods, as http.ResponseController does for those that it knows.
+func find[Methods any](w http.ResponseWriter) (_ Methods, found bool) {
+	for {
+		methods, found := w.(Methods)
+		wrapper, wraps := w.(interface{ Unwrap() http.ResponseWriter })
+		if found || !wraps {
+			return methods, found
+		}
+		w = wrapper.Unwrap()
+	}
+}

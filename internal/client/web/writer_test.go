@@ -1,0 +1,113 @@
+package web_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet"
+)
+
+// The methods are taken from the servers' own writers, so that one which a new Go adds fails this test.
+func TestTheWriterHasEveryMethodOfTheOneThatItWraps(t *testing.T) {
+	for _, http2 := range []bool{false, true} {
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(inner http.ResponseWriter, r *http.Request) {
+			new(freshet.Client).Middleware(http.HandlerFunc(func(outer http.ResponseWriter, _ *http.Request) {
+				for method := range reflect.TypeOf(inner).Methods() {
+					got, want := reflect.ValueOf(outer).MethodByName(method.Name), reflect.ValueOf(inner).MethodByName(method.Name)
+					if !got.IsValid() || got.Type() != want.Type() {
+						t.Errorf("over %s the writer lacks %s", r.Proto, method.Name)
+					}
+				}
+			})).ServeHTTP(inner, r)
+		}))
+		server.EnableHTTP2 = http2
+		server.StartTLS()
+		t.Cleanup(server.Close)
+		response, err := server.Client().Get(server.URL)
+		check(t, err)
+		check(t, response.Body.Close())
+	}
+}
+
+// readerFunc lets a test act when a body is first read.
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+func TestEachWayToStartAResponseSendsTheToken(t *testing.T) {
+	body := strings.Repeat("row\n", 1000)
+	for name, respond := range map[string]func(w http.ResponseWriter, commit func()){
+		"WriteString": func(w http.ResponseWriter, commit func()) {
+			commit()
+			_, _ = w.(io.StringWriter).WriteString(body)
+		},
+		"FlushError": func(w http.ResponseWriter, commit func()) {
+			commit()
+			check(t, w.(interface{ FlushError() error }).FlushError())
+			_, _ = w.Write([]byte(body))
+		},
+		"ReadFrom, whose source commits": func(w http.ResponseWriter, commit func()) {
+			committing := readerFunc(func([]byte) (int, error) { commit(); return 0, io.EOF })
+			if n, err := w.(io.ReaderFrom).ReadFrom(io.MultiReader(committing, strings.NewReader(body))); n != int64(len(body)) || err != nil {
+				t.Errorf("ReadFrom gave %d, %v", n, err)
+			}
+		},
+	} {
+		address := serve(t, new(freshet.Client).Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			respond(w, func() { check(t, freshet.SessionFrom(r.Context()).Add(onShard1)) })
+		})))
+		session := new(freshet.Session)
+		if got := fetchWith(t, &http.Client{Transport: &freshet.Transport{Session: session}}, address)("/")(); got != body || session.Token() != onShard1 {
+			t.Errorf("%s gave %d bytes, and the token %q", name, len(got), session.Token())
+		}
+	}
+}
+
+// bare hides all that a writer can do beyond http.ResponseWriter.
+type bare struct{ http.ResponseWriter }
+
+func TestAStreamingHandlerHearsThatItsCallerHasGone(t *testing.T) {
+	for _, hidden := range []bool{false, true} {
+		ctx, leave := context.WithCancel(t.Context())
+		heard := make(chan struct{})
+		streaming := new(freshet.Client).Middleware(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			gone := w.(interface{ CloseNotify() <-chan bool }).CloseNotify()
+			leave()
+			<-gone
+			close(heard)
+		}))
+		address := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if hidden {
+				w = bare{w}
+			}
+			streaming.ServeHTTP(w, r)
+		}))
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, address.String(), nil)
+		check(t, err)
+		if _, err := http.DefaultClient.Do(request); !errors.Is(err, context.Canceled) { //nolint:bodyclose // There is no response.
+			t.Fatalf("the caller got %v", err)
+		}
+		<-heard
+	}
+}
+
+func TestTheWriterSaysWhatTheWrappedOneCannotDo(t *testing.T) {
+	new(freshet.Client).Middleware(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		control := http.NewResponseController(w)
+		for name, err := range map[string]error{
+			"Push": w.(http.Pusher).Push("/style.css", nil), "Flush": control.Flush(), "EnableFullDuplex": control.EnableFullDuplex(),
+			"SetReadDeadline": control.SetReadDeadline(time.Time{}), "SetWriteDeadline": control.SetWriteDeadline(time.Time{}),
+		} {
+			if !errors.Is(err, http.ErrNotSupported) {
+				t.Errorf("%s gave %v", name, err)
+			}
+		}
+	})).ServeHTTP(bare{httptest.NewRecorder()}, httptest.NewRequest(http.MethodGet, "/", nil))
+}
