@@ -12,8 +12,10 @@ Only an integer that was spelled with digits alone was checked, and types that d
 ## Fix
 A number is judged by its value. Only a fraction may take the nearest `float64`, and never zero. Pgx's floats follow the same rule. A type with `UnmarshalText` gets a `bytea`'s bytes if it is a `[]byte`, and otherwise an error.
 
+**A wrong guess:** that no column should lose digits in a `float32`. That broke programs which keep a `float8`, such as a latitude, in one. A float is inexact already, so it takes the nearest `float32` again.
+
 ## Cost
-A `float32` field for a column with more digits is now an error.
+A `float32` field for a `numeric` with more digits is an error.
 
 ## Test
-`TestNoSpellingOrTypeLetsAValueChange`.
+`TestNoSpellingOrTypeLetsAValueChange` and `TestAFloat8TakesTheNearestFloat32`.

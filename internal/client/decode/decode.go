@@ -335,10 +335,8 @@ func decodeScalar(text []byte, v reflect.Value) error {
 		v.SetUint(n)
 	case v.CanFloat():
 		var n float64
-		n, err = strconv.ParseFloat(string(digits), v.Type().Bits())
-		if v.SetFloat(n); rounds(string(digits), n, v.Type().Bits()) {
-			err = strconv.ErrRange
-		}
+		n, err = parseFloat(string(digits), isString, v.Type().Bits())
+		v.SetFloat(n)
 	case string(digits) == "true" || string(digits) == "false":
 		v.SetBool(digits[0] == 't')
 	default:
@@ -348,6 +346,19 @@ func decodeScalar(text []byte, v reflect.Value) error {
 		return mismatch(text, v)
 	}
 	return nil
+}
+
+// parseFloat refuses to round an integer or a numeric, which are exact. A float8 is not, and takes the nearest float32 unless that is zero.
+func parseFloat(digits string, isString bool, bits int) (float64, error) {
+	n, err := strconv.ParseFloat(digits, bits)
+	spelledAsFloat := !isString && strings.ContainsAny(digits, ".eE")
+	if narrowed := spelledAsFloat && bits == 32 && n != 0; err != nil || narrowed {
+		return n, err
+	}
+	if rounds(digits, n, bits) {
+		return n, strconv.ErrRange
+	}
+	return n, nil
 }
 
 // rounds reports whether n neither equals a number nor prints as it. Only a fraction may take the nearest float64, unless that is zero.

@@ -151,3 +151,22 @@ func TestAMethodFromTwoLevelsDownLeavesNoFieldBetweenEmpty(t *testing.T) {
 		t.Errorf("got %+v, %v", got.Lent, err)
 	}
 }
+
+func TestAFloat8TakesTheNearestFloat32(t *testing.T) {
+	for value, want := range map[string]float32{
+		`37.774929`: 37.774929, `-0.30000000000000004`: -0.3, `1.2345678912345e+20`: 1.2345678912345e+20, `1.2345678912345e-20`: 1.2345678912345e-20,
+	} {
+		var got struct {
+			A float32
+			B pgtype.Float4
+			C []float32
+		}
+		err := asMeant([]byte(`{"a":`+value+`,"b":`+value+`,"c":[`+value+`]}`), &got)
+		if err != nil || got.A != want || got.B.Float32 != want || got.C[0] != want {
+			t.Errorf("%s gave %+v, %v", value, got, err)
+		}
+	}
+	if err := asMeant([]byte(`{"a":1e+39}`), new(struct{ A float32 })); err == nil {
+		t.Error("a float32 took a number past its range")
+	}
+}
