@@ -1,11 +1,9 @@
 package cache
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -15,7 +13,6 @@ func (c *lateFeed) configureTables(tables ...config.Table) {
 		Spec: config.Spec{Tables: tables, Shards: []config.Shard{{Acks: config.AcksQuorum, Members: make([]config.Member, 3)}}}})
 }
 
-// The node's catalog is at first an earlier release's, which names no settings.
 func TestATableIsServedOnlyUnderTheNodesOwnSettings(t *testing.T) {
 	was := config.Table{Name: "t", Relation: "t"}
 	for name, test := range map[string]struct {
@@ -28,11 +25,8 @@ func TestATableIsServedOnlyUnderTheNodesOwnSettings(t *testing.T) {
 		"another table too": {[]config.Table{was, {Name: "u", Relation: "u"}}, true},
 	} {
 		c := newLateFeed()
+		c.report.Facts.Catalog.Tables[0].Definition = was.Definition()
 		c.configureTables(was)
-		facts := *c.report.Facts
-		facts.Catalog = &origin.Catalog{Fingerprint: facts.Catalog.Fingerprint, Tables: slices.Clone(facts.Catalog.Tables)}
-		facts.Catalog.Tables[0].Definition = was.Definition()
-		c.report.Facts, c.report.Defined = &facts, true
 		c.hear(&protocol.Feed{From: 100, To: 100, Horizon: c.now}, nil)
 		c.expect(t, "before "+name, "t:1", 100, true)
 

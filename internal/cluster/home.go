@@ -180,23 +180,6 @@ func (a *agent) arriveAnew(ctx context.Context) error {
 	})
 }
 
-// receiveOldNodes strikes off each node that cannot do so itself, once it is seen to use this etcd. It writes back what it knows unasked.
-func (a *agent) receiveOldNodes(ctx context.Context) {
-	for sleep(ctx, renewEvery) {
-		var old home
-		a.state.read(func(r *records) {
-			old = r.home.without(func(id placement.NodeID) bool { return r.alive[id].Process == "" || r.alive[id].Arrives })
-		})
-		for _, id := range old.Awaited {
-			if a.renews(ctx, id) {
-				_ = a.amendHome(ctx, func(r *records) (home, bool) { // the next round tries again
-					return r.home.without(func(other placement.NodeID) bool { return other == id }), r.home.ID == old.ID
-				})
-			}
-		}
-	}
-}
-
 // doubtForgotten puts a home in force whose records may lack a naming.
 func (a *agent) doubtForgotten(ctx context.Context) error {
 	var found home

@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -266,24 +265,4 @@ func TestNoRecordIsDoubtedForCompanyThatWasSeenUnderAnEarlierHome(t *testing.T) 
 		t.Fatalf("the write gave %v", err)
 	}
 	must(t, doubt(b.Homes()))
-}
-
-func TestANodeOfTheReleaseBeforeHasArrivedOnceItRenewsItsLease(t *testing.T) {
-	w := newWorld(t)
-	a := w.join("a")
-	for _, id := range []placement.NodeID{"copied", "running"} {
-		lease, err := w.client.Grant(t.Context(), 2*aliveSeconds)
-		must(t, err)
-		if id == "running" {
-			_, err = w.client.KeepAlive(t.Context(), lease.ID)
-			must(t, err)
-		}
-		alive := put(aliveKey(id), aliveRecord{Process: "old"})
-		_, err = w.client.Put(t.Context(), "/freshet/"+alive.key, string(alive.value), clientv3.WithLease(lease.ID))
-		must(t, err)
-	}
-	must(t, a.agent.amendHome(t.Context(), func(*records) (home, bool) {
-		return home{ID: "next", Awaited: []placement.NodeID{"copied", "running"}}, true
-	}))
-	eventually(t, "only the other is awaited", func() bool { return strings.Contains(fmt.Sprint(a.HomeProblem()), `["copied"]`) })
 }

@@ -106,7 +106,6 @@ func (a *agent) join(ctx context.Context, reached func()) error {
 	a.running.Go(func() { a.watchDrift(a.ctx) })
 	a.running.Go(func() { a.review(a.ctx) })
 	a.running.Go(func() { a.keepTripwire(a.ctx) })
-	a.running.Go(func() { a.receiveOldNodes(a.ctx) })
 	return nil
 }
 

@@ -113,7 +113,7 @@ type aliveRecord struct {
 	Follows int64 `json:"follows,omitempty"`
 	// Lingers says that one of them still proves by an earlier list of members, though it spends under no such roster.
 	Lingers bool `json:"lingers,omitempty"`
-	// Arrives says that the node strikes itself off those that a home awaits. One of def741c does not.
+	// Arrives is always set. Without it, a node of release 0.5 would strike this one off those that a home awaits.
 	Arrives bool `json:"arrives,omitempty"`
 }
 

@@ -6,7 +6,7 @@ import (
 	"fmt"
 )
 
-// lookupFormat is that of a Spec with look-ups. Release 127bfb3 passes over settings that it lacks, and stops only for a format:
+// lookupFormat is that of a Spec with look-ups. Release 0.3 passes over settings that it lacks, and stops only for a format:
 //
 //  1. One node is reloaded with the list last_trips, by rider. The cluster then goes back to that release.
 //  2. A node whose own file never had the list takes it from etcd, as a plain table.

@@ -60,7 +60,7 @@ func TestSettingsThatAFileDoesNotUseAreNotStored(t *testing.T) {
 	}
 }
 
-// Release 127bfb3 reads format 1, and would take a look-up for a plain table.
+// Release 0.3 reads format 1, and would take a look-up for a plain table.
 func TestASpecHasAnotherFormatForAsLongAsItHasLookUps(t *testing.T) {
 	w := newWorld(t)
 	a := w.join("a")

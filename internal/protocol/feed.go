@@ -55,7 +55,7 @@ type Poll struct {
 	// Alone repeats what either keeper has seen of a time with no quorum. This one may have been paused throughout.
 	Alone Alone
 	// Noted tells which of the primary's notes the node has.
-	Noted origin.NoteStamp `codec:"ignorable"`
+	Noted origin.NoteStamp
 }
 
 // Opinion is how a node finds the shard's other keeper, beside the one that it polls.

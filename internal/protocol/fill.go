@@ -98,7 +98,7 @@ type Result struct {
 	// ByPrimary says that the lower bound is a position that was checked on a primary.
 	ByPrimary bool
 	// Unchanged, unless zero, is a position that a replica holds, and since which the row has stayed the same. The entry's bounds lie past it.
-	Unchanged wal.LSN `codec:"ignorable"`
+	Unchanged wal.LSN
 }
 
 // Clone returns a copy that outlasts the message.

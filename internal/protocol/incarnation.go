@@ -26,8 +26,8 @@ type Incarnation struct {
 	Unquorate wal.LSN
 	Heritage  origin.Heritage
 	// Notes and FirstXID are as in origin.Sample. The notes are left out for a node that has them. NextXID is that of its snapshot.
-	Notes             []origin.Note `codec:"ignorable"`
-	FirstXID, NextXID origin.XID    `codec:"ignorable"`
+	Notes             []origin.Note
+	FirstXID, NextXID origin.XID
 	// Segment is the size of a file of its log.
 	Segment wal.LSN
 	// Lost says that the incarnation is known to lack log that the history once had.

@@ -20,7 +20,7 @@ type Run struct {
 	Start wal.Seam
 	Held  wal.LSN
 	// Wrote is where later incarnations of the same history took up the log, which decides its tokens.
-	// Kept is where one is known to have discarded some. Nodes of def741c judge a reader's token by that.
+	// Kept is where one is known to have discarded some.
 	Wrote, Kept wal.Seam
 	// A promotion at Safe or later has all that it acknowledged, by the word of a quorum that was seen to be in force.
 	// Safe is Never if there was none when it last answered.
@@ -35,25 +35,25 @@ type Run struct {
 
 	Restored Restored `json:",omitzero"`
 	// Recovery is as in origin.Note, and NextXID as in Incarnation.
-	Recovery origin.Recovery `codec:"ignorable" json:",omitempty"`
-	NextXID  origin.XID      `codec:"ignorable" json:",omitempty"`
+	Recovery origin.Recovery `json:",omitempty"`
+	NextXID  origin.XID      `json:",omitempty"`
 	// Interlude is as in its own origin.Note, which followed that of the run that booted at InterludeAfter.
-	Interlude      origin.Recovery   `codec:"ignorable" json:",omitempty"`
-	InterludeAfter origin.ServerTime `codec:"ignorable" json:",omitempty"`
+	Interlude      origin.Recovery   `json:",omitempty"`
+	InterludeAfter origin.ServerTime `json:",omitempty"`
 	// Changed is the first position by which it was seen to have a commit to a cached table, or its note, or zero.
-	Changed wal.LSN `codec:"ignorable" json:",omitempty"`
+	Changed wal.LSN `json:",omitempty"`
 	// Clean says that it began after a clean stop, so that Start is where the checkpoint of that begins.
-	Clean bool `codec:"ignorable" json:",omitempty"`
+	Clean bool `json:",omitempty"`
 	// Its machine was rolled back with its memory, so before RolledBack its name stands for two logs. That is zero if no node knows of any.
-	RolledBack wal.LSN `codec:"ignorable" json:",omitempty"`
+	RolledBack wal.LSN `json:",omitempty"`
 	// Watched says that some node was in touch with the keepers from its last answer until the next run's first.
-	Watched bool `codec:"ignorable" json:",omitempty"`
+	Watched bool `json:",omitempty"`
 }
 
 // Restored says that a dump had replaced the database's contents by a position of a run, and gave them a heritage. It is zero if none has.
 type Restored struct {
-	Heritage origin.Heritage `codec:"ignorable"`
-	At       wal.LSN         `codec:"ignorable"`
+	Heritage origin.Heritage
+	At       wal.LSN
 }
 
 // Join returns the later of two restores, or the closer bound of one.
@@ -124,7 +124,7 @@ type Lineage struct {
 	Rollbacks Count
 	// Restored and RolledBack are those of the present run.
 	Restored   Restored
-	RolledBack wal.LSN `codec:"ignorable" json:",omitempty"`
+	RolledBack wal.LSN `json:",omitempty"`
 	// Earlier is oldest first, as far as that is known.
 	Earlier []Run
 }

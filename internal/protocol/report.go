@@ -35,7 +35,7 @@ type Health struct {
 	// Problem says what stands in the way of proofs or of the stream.
 	Problem string
 	// TwoPrimaries says that two members in service answer as primaries, whether or not that stops proofs.
-	TwoPrimaries bool `codec:"ignorable"`
+	TwoPrimaries bool
 }
 
 // LogIdentity says which log a report's positions belong to.
@@ -65,9 +65,8 @@ type ProofState struct {
 	Durable wal.LSN
 	// Certain is how far strict reads may see the log under acks: quorum.
 	Certain wal.LSN
-	// Unshown is the first position of which the primary may not show a commit yet. Keepers of protocol 3 leave it zero.
-	Unshown wal.LSN
-	// A node of def741c discards a report that has Disputed, and so refuses the whole shard.
+	// Unshown is the first position of which the primary may not show a commit yet.
+	Unshown  wal.LSN
 	Disputed Disputed
 }
 
@@ -78,9 +77,7 @@ type FactsState struct {
 	Version      FactsVersion
 	FactsThrough wal.LSN
 	Facts        *Facts
-	// Defined is that of their catalog. A node that had the same version from a keeper of def741c then asks for it again.
-	Defined bool `codec:"ignorable"`
-	Drops   Drops
+	Drops        Drops
 	// Doubts are in every report, since they change under one version.
 	Doubts []origin.Doubt
 	// WritersEnded, unless zero, is past the commits of all who wrote to a table before it was published as it is in Version.

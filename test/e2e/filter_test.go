@@ -143,9 +143,9 @@ func TestAStreamTakesUpAPublicationThatIsNewerThanItself(t *testing.T) {
 	t.Parallel()
 	c := preparePartitionedTrips(t)
 	s := c.shards[0]
-	s.exec("DROP PUBLICATION freshet_partitions; UPDATE freshet.shard SET format = 4")
+	s.exec("DROP PUBLICATION freshet_partitions")
 	c.start(1)
-	c.warm("trips:1")
+	c.awaitFresh()
 	s.exec(c.setupSQL(0) + replaceTrigger(""))
 	s.setRev(1, 1)
 	c.follows("trips:1", tripRow(1, 1))

@@ -1,13 +1,10 @@
 package e2e
 
 import (
-	"os"
 	"os/exec"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
@@ -54,17 +51,6 @@ func TestADumpsRestoreOnAServerFromTheSameImageIsReportedThoughNoNodeSawIt(t *te
 func TestANodeWithoutEtcdThatRestartsReportsTheLossOfAWriteThatOnlyACloneHad(t *testing.T) {
 	t.Parallel()
 	check(t, prepare(t, withClone).loseWhatOnlyACloneHad())
-}
-
-func TestThatLossIsReportedUnderSetUpFormat4(t *testing.T) {
-	t.Parallel()
-	script, err := os.ReadFile("../../internal/postgres/setup/testdata/format4.sql")
-	check(t, err)
-	c := newTier(t)
-	c.acks, c.settings = withClone.acks, fourBuckets
-	c.addShard(withClone).exec(strings.NewReplacer(`"shards": 2`, `"shards": 1`, `"initial_shards": 2`, `"initial_shards": 1`,
-		`"quorum": false`, `"quorum": true`, `"replicas": 0`, `"replicas": 2`, `"s0m0"`, `"s0m0", "s0m1", "s0m2"`).Replace(string(script)))
-	knownbug.Expect(t, "Z404", knownbug.ByChance(c.loseWhatOnlyACloneHad()))
 }
 
 var withClone = layout{acks: "quorum", store: pgtest.Options{Replicas: 3, Settings: map[string]string{"synchronous_standby_names": "ANY 1 (s0m0, s0m1, s0m2)"}}}

@@ -1,40 +1,33 @@
 package e2e
 
 import (
-	_ "embed"
 	"strings"
 	"testing"
+
+	"github.com/freshet/freshet/internal/lab/released"
+	"github.com/freshet/freshet/internal/postgres/setup"
 )
 
-// format2 is what the last release printed for the first of two shards that cache trips in four buckets.
-//
-//go:embed testdata/setup-format2.sql
-var format2 string
-
-func TestSetUpFormat2IsServedAndUpgradedInTheMiddleOfAMove(t *testing.T) {
+func TestSetUpFormat2IsUpgradedInTheMiddleOfAMove(t *testing.T) {
 	t.Parallel()
 	c := newTier(t)
-	const routing = "routing: {by: modulo, buckets: 4}"
-	c.settings = routing + "\ninterlock: off"
+	c.tables, c.settings, c.program = "trips", fourBuckets, released.Format3.Program(t)
 	const schema = emptyTrips + "; CREATE ROLE mover; GRANT SELECT ON trips TO mover"
 	from, to := c.addShard(solo.with(schema, "")), c.addShard(solo.with(schema, ""))
-	from.exec(format2 + "INSERT INTO trips VALUES (0, 0), (2, 0)")
-	to.exec(strings.Replace(format2, `"shard": 0`, `"shard": 1`, 1) + "INSERT INTO trips VALUES (1, 0)")
+	from.exec(released.Format2.SetUp(t, 0) + "INSERT INTO trips VALUES (0, 0), (2, 0)")
+	to.exec(released.Format2.SetUp(t, 1) + "INSERT INTO trips VALUES (1, 0)")
 	from.exec("GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA freshet TO mover; GRANT INSERT, UPDATE ON ALL TABLES IN SCHEMA freshet TO mover")
 	c.start(1)
 	c.warm("trips:0", "trips:1", "trips:2")
-	const warning = "set-up is from an older release"
-	c.prints(warning, c.nodes[0], "doctor")
 	token := c.tokenOf(to.Primary(), 1, 1)
 	c.reads(c.resume(token).Get, "trips:1", tripRow(1, 1))
 	from.exec("SELECT freshet.release('{2}')")
 
-	c.settings = routing
+	c.stopAllNodes()
 	for _, s := range c.shards {
 		c.setUp(s) // as a mover, since the first shard still has a row that it has released
 	}
-	c.configure(c.nodes[0])
-	c.command("reload")
+	c.startUpgradedNodes()
 	c.reads(c.resume(token).Get, "trips:1", tripRow(1, 1))
 	from.exec("SET ROLE mover; SELECT freshet.release('{2}'), freshet.seize('{0}'), freshet.confirm()")
 	take := from.release("{2}")
@@ -44,7 +37,7 @@ func TestSetUpFormat2IsServedAndUpgradedInTheMiddleOfAMove(t *testing.T) {
 	to.asMover("INSERT INTO trips VALUES (2, 0); SET freshet.copied_on = 1; SELECT freshet.timeline(); " + take)
 	c.reads(c.resume(c.tokenOf(to.Primary(), 2, 1)).Get, "trips:2", tripRow(2, 1))
 	c.follows("trips:0", tripRow(0, 0))
-	if findings := c.command("doctor"); strings.Contains(findings, warning) {
+	if findings := c.command("doctor"); strings.Contains(findings, setup.OldProblem) {
 		t.Errorf("after the upgrade:\n%s", findings)
 	}
 }

@@ -24,10 +24,6 @@ const bulkChanges = 256
 func (s *Shard) adoptFacts(now clock.Instant, report *protocol.Report) bool {
 	have := s.Facts.Version()
 	if report.Version == have {
-		if facts := s.Facts; report.Defined && report.Facts != nil && facts.Catalog != nil && !facts.Catalog.Defined() {
-			facts.Catalog = facts.Catalog.DefinedAs(report.Facts.Catalog)
-			s.setFacts(facts)
-		}
 		return s.Facts.Catalog != nil
 	}
 	// Facts are ordered by the position at which they were seen. At the very position of a change, a primary may

@@ -204,7 +204,6 @@ type Link struct {
 	stalling   bool
 	aside      bool
 	guard      bool
-	defined    bool
 	budget     protocol.Budget
 	problem    string
 	proofs     protocol.Proofs
@@ -262,9 +261,6 @@ func (ks *Keepers) pollKeeper(now clock.Instant, k *Link, need wal.LSN) {
 
 func (ks *Keepers) newPoll(now clock.Instant, k *Link, need wal.LSN) *protocol.Poll {
 	poll := &protocol.Poll{Sent: now, Facts: ks.shard.Facts.Version(), Drops: ks.shard.drops, Applied: ks.shard.next.Applied, Need: need, Prove: ks.shard.next.ByPrimary}
-	if k.defined && !ks.shard.Facts.Catalog.Defined() {
-		poll.Facts = protocol.FactsVersion{}
-	}
 	if need == 0 && k.scoutAskedAt == 0 {
 		poll.ScoutFrom, k.scoutAskedAt = ks.shard.next.ScoutFrom(), now
 	}

@@ -17,7 +17,7 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 	*k = Link{
 		ID: k.ID, Heard: k.Heard, follow: k.follow, pulse: k.pulse, told: k.told, stream: k.stream, scoutAskedAt: k.scoutAskedAt, dispute: k.dispute,
 		reportedAt: now, registered: report.Registered, guard: report.Guard, budget: report.Budget, problem: report.Problem,
-		drops: report.Drops, proofs: report.Proofs, stalling: report.Stalling, aside: report.Aside, doubts: report.Doubts, defined: report.Defined,
+		drops: report.Drops, proofs: report.Proofs, stalling: report.Stalling, aside: report.Aside, doubts: report.Doubts,
 		twoPrimaries: report.TwoPrimaries,
 	}
 	if report.Polled >= k.scoutAskedAt {

@@ -9,7 +9,7 @@ import (
 	"github.com/freshet/freshet/internal/protocol"
 )
 
-// Def741c's set-up keeps no notes of runs.
+// The set-up of release 0.4 kept no notes of runs.
 func TestTheFateOfAnUnknownRunsTokenWithNoNotes(t *testing.T) {
 	original := wal.History{System: 1, Timeline: 1}
 	restore := begins(original, protocol.Incarnation{Booted: secondRun, Resumed: 200, Lost: true, Astray: []string{"b"}}, 700)

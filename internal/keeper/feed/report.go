@@ -39,7 +39,7 @@ func (f *Feed) proofState(n *Node) protocol.ProofState {
 // factsState attaches the facts if the node has another version.
 func (f *Feed) factsState(n *Node) protocol.FactsState {
 	state := f.stream.FactsState()
-	state.Drops, state.Defined = f.nodes.drops, f.stream.Facts().Catalog.Defined()
+	state.Drops = f.nodes.drops
 	if n.facts != state.Version && f.stream.Facts().Catalog != nil {
 		state.Facts, n.facts = new(f.stream.Facts()), state.Version
 	}

@@ -12,24 +12,24 @@ type Note struct {
 	// The run took up the log at or before Began, and wrote to no cached table before it.
 	Began wal.LSN
 	// Reach is how much of the run's log the database surely has. It is at or past each recorded token that has survived, and short of each that has not.
-	Reach wal.LSN `codec:"ignorable"`
+	Reach wal.LSN
 	// Before GuardedFrom no trigger made notes, so a run may have written with none. It is the same in all notes of a list.
-	GuardedFrom wal.LSN `codec:"ignorable"`
+	GuardedFrom wal.LSN
 	// Made is false for the present run's, if the database does not have it yet.
 	Made bool
 	// Replaced says that the note has come by a dump or a template, and Upgraded that it is from another cluster.
 	Replaced, Upgraded bool
-	Contents           Contents `codec:"ignorable"`
+	Contents           Contents
 	// Recovery is the present run's own, if it has had one.
 	Recovery Recovery
 	// Recovered says that the run began with one, or as a replica, or that its statistics no longer tell.
-	Recovered bool `codec:"ignorable"`
+	Recovered bool
 	// Interlude is one that came after the note before, and before this run. It may have been of a restored copy.
 	Interlude Recovery
-	Link      Link   `codec:"ignorable" json:",omitempty"`
-	Backup    Backup `codec:"ignorable" json:",omitempty"`
+	Link      Link   `json:",omitempty"`
+	Backup    Backup `json:",omitempty"`
 	// Badges, in a list's last note, are those that the server remembers to have held the shard's place.
-	Badges []keyspace.Badge `codec:"ignorable" json:",omitempty"`
+	Badges []keyspace.Badge `json:",omitempty"`
 }
 
 // Link is what the files of the log showed of the time since the note before. The SQL function freshet.find_link has the same numbers.

@@ -158,8 +158,8 @@ type Catalog struct {
 	Fingerprint Fingerprint
 	// Tables has one element for each configured table.
 	Tables []Table
-	// OldSetUp says that the shard's set-up is an earlier release's, and should be run again.
-	OldSetUp bool `codec:"ignorable"`
+	// OldSetUp says that the shard's set-up is the last release's, and should be run again.
+	OldSetUp bool
 }
 
 // Table finds a table by its name. The catalog may be nil.
@@ -170,19 +170,6 @@ func (c *Catalog) Table(name string) *Table {
 		}
 	}
 	return nil
-}
-
-// Defined reports whether the tables have their Definition. The catalog may be nil.
-func (c *Catalog) Defined() bool { return c != nil && len(c.Tables) > 0 && c.Tables[0].Definition != 0 }
-
-// DefinedAs returns a copy that has the definitions of another catalog with the same fingerprint.
-func (c *Catalog) DefinedAs(other *Catalog) *Catalog {
-	defined := *c
-	defined.Tables = slices.Clone(c.Tables)
-	for i := range min(len(c.Tables), len(other.Tables)) {
-		defined.Tables[i].Definition = other.Tables[i].Definition
-	}
-	return &defined
 }
 
 // FingerprintOf is like Fingerprint for one table: DDL on another's relations leaves it alone. It is zero for a table that is not cached.
@@ -197,8 +184,8 @@ func (c *Catalog) FingerprintOf(name string) Fingerprint {
 type Table struct {
 	keyspace.Table
 	Version TableVersion
-	// Definition is that of the settings which the table was described under. Keepers of def741c leave it zero.
-	Definition keyspace.Definition `codec:"ignorable"`
+	// Definition is that of the settings which the table was described under.
+	Definition keyspace.Definition
 	// Others is the part of the catalog's fingerprint that only other tables account for.
 	Others Fingerprint
 	// Plan tells a filler how to read the table. Only package fill looks inside.
@@ -213,8 +200,8 @@ type Table struct {
 	Relations []Relation
 	// Types are the oids of the user-defined types that its key and cached columns are made of.
 	Types []uint32
-	// Source is the configured relation's name. A keeper of an earlier release leaves it empty.
-	Source string `codec:"ignorable"`
+	// Source is the configured relation's name.
+	Source string
 }
 
 // Followed reports whether the table's changes must be read. One with a Problem keeps its Plan if
@@ -243,7 +230,7 @@ type Ownership struct {
 	// Native says that the badge was drawn in this very database system, and has not come through pg_upgrade.
 	Native bool
 	// TableRestored is where a cached table was last made anew, as from a dump, or zero. What was written before may be gone.
-	TableRestored wal.LSN `codec:"ignorable"`
+	TableRestored wal.LSN
 	// Confirmed is zero if the shard has no such record.
 	Confirmed Confirmation
 }
@@ -262,12 +249,12 @@ type Claim struct {
 	// Seized says that it took the bucket with no release, so the rows may lack writes that another shard had acknowledged.
 	Seized bool
 	// Rows stands for what the bucket held at this take or release. It is zero if that is not known.
-	Rows RowsDigest `codec:"ignorable"`
+	Rows RowsDigest
 	// LastSeized is the epoch at which the shard last seized it, or zero. It outlasts later moves.
-	LastSeized keyspace.Epoch `codec:"ignorable"`
+	LastSeized keyspace.Epoch
 	// LastTaken and LastRows are the epoch and rows of the last take that the shard has since released, or zero.
-	LastTaken keyspace.Epoch `codec:"ignorable"`
-	LastRows  RowsDigest     `codec:"ignorable"`
+	LastTaken keyspace.Epoch
+	LastRows  RowsDigest
 }
 
 // RowsDigest is a short checksum of a bucket's cached rows.

@@ -14,7 +14,7 @@ type TableVersion struct {
 	Shape, Publication Mark
 	// ShapeByFile is Shape with the file of the primary key's index in place of its constraint. A wider varchar changes only the constraint,
 	// and a REINDEX only the file, so the table is the same while either mark is. It is zero if that cannot be told.
-	ShapeByFile Mark `codec:"ignorable"`
+	ShapeByFile Mark
 	// Index changes when a lookup may find rows that it did not before.
 	Index Mark
 	// Parts, which are sorted, may be added to without changing a row, as partitions and enum labels are.

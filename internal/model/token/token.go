@@ -121,7 +121,7 @@ func (p *Part) lacksItsRecord() bool {
 }
 
 // Confirmed reports whether a quorum's replicas had all the log up to a writer's part when it was given. One that lacks
-// its record can lie past that, by the commits of others. So can any of the Go client under def741c's set-up.
+// its record can lie past that, by the commits of others. So can any of release 0.4's Go client.
 func (p *Part) Confirmed() bool { return p.Exact && !p.lacksItsRecord() }
 
 // unread is set in the LSN with which freshet.token makes an open part.

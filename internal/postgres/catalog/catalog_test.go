@@ -309,7 +309,7 @@ func TestWhatTheStreamCannotConfirmIsRefusedByName(t *testing.T) {
 		{change: "DROP SCHEMA freshet CASCADE", want: "not set up"},
 		{change: "UPDATE freshet.shard SET format = 99", want: "upgrade the node"},
 		{change: "UPDATE freshet.shard SET format = 1", want: "too old; run the SQL"},
-		{change: "UPDATE freshet.shard SET format = 2, prefixes = '{t}'", want: "has no interlock; run the SQL"},
+		{change: "UPDATE freshet.shard SET format = 4", want: "too old; run the SQL"},
 		{change: "UPDATE freshet.shard SET prefixes = '{t:0}'", want: "another routing"},
 		{change: "CREATE TYPE mood AS ENUM (); CREATE DOMAIN temper AS mood; " + rekey("temper PRIMARY KEY"), want: "domain over an enum"},
 		{change: "UPDATE freshet.shard SET buckets = 5", want: "has 5 buckets"},
@@ -438,20 +438,5 @@ func TestAnAddedColumnSaysWhatOldRowsHaveInIt(t *testing.T) {
 	narrow, wide := load(t, conn, specOf("status")).Tables[0], load(t, conn, specOf("status", "notes")).Tables[0]
 	if loss, _ := wide.Outdates(&narrow); loss != origin.LosesEntries {
 		t.Errorf("a wider list of columns loses %d", loss)
-	}
-}
-
-func TestEarlierSetUpsAreServedWithTheInterlockOff(t *testing.T) {
-	t.Parallel()
-	primary, spec := pgtest.Start(t, pgtest.Options{}).Primary(), specOf()
-	spec.Shards[0].Interlock = config.InterlockOff
-	install(t, primary, plainSQL, spec)
-	conn := connect(t, primary)
-	pgtest.Exec(t, primary, "DROP FUNCTION freshet.seal, freshet.confined CASCADE")
-	for _, format := range []string{"3", "2, prefixes = '{t}'"} {
-		pgtest.Exec(t, primary, "UPDATE freshet.shard SET format = "+format)
-		if got := load(t, conn, spec).Tables[0]; got.Problem != "" || got.Confined {
-			t.Errorf("format %s: %+v", format, got)
-		}
 	}
 }

@@ -12,6 +12,6 @@ func HashesSQL(version string, spec config.Spec) (own, other string) {
 		tables = "VALUES (0, 'public', 't'::name, NULL::name[], ARRAY['id']::name[])"
 		hashes = "SELECT string_agg(kind || ' ' || hash, ', ' ORDER BY kind, hash) FROM facts"
 	)
-	other = strings.NewReplacer("{{tables}}", tables, "{{shard}}", shardFact(spec), "{{partitions}}", "", "{{indexes}}", indexesSQL).Replace(withCurrencies(version))
+	other = strings.NewReplacer("{{tables}}", tables, "{{shard}}", shardFact(spec), "{{listing}}", "true", "{{partitions}}", "", "{{indexes}}", indexesSQL).Replace(withCurrencies(version))
 	return factsOf(tables, shardFact(spec), "", indexesSQL) + hashes, other + hashes
 }

@@ -242,7 +242,8 @@ type request struct {
 	known []oid
 	// seals has those read too.
 	seals bool
-	functions
+	// interlocked is what HasInterlock said.
+	interlocked bool
 	// wary leaves out the values that only a user's type can print.
 	wary bool
 	// bare leaves out the set-up's own tables, so that a server without them logs no error.
@@ -261,15 +262,15 @@ func (q request) read(ctx context.Context, conn *pgconn.PgConn) (*facts, error) 
 }
 
 func (q request) readOnce(ctx context.Context, conn *pgconn.PgConn) (f *facts, err error) {
-	if q.functions, err = findFunctions(ctx, conn); err != nil {
+	if q.interlocked, err = HasInterlock(ctx, conn); err != nil {
 		return nil, err
 	}
 	f, err = q.query(ctx, conn)
-	if err != nil || q.interlocked || f.shard.Format < InterlockFormat {
+	if err != nil || q.interlocked || f.shard.Format < OldestFormat {
 		return f, err
 	}
 	// The set-up may have been renewed between the two queries.
-	if q.functions, err = findFunctions(ctx, conn); !q.interlocked {
+	if q.interlocked, err = HasInterlock(ctx, conn); !q.interlocked {
 		return f, err
 	}
 	return q.query(ctx, conn)
@@ -290,7 +291,7 @@ SET LOCAL jit = off; SET LOCAL lc_monetary = 'C';
 		partitions, more = "WHERE i.inhrelid <> ALL ('"+array(q.known)+"'::oid[])", linksDetail
 	}
 	if q.interlocked {
-		more += q.interlockSQL()
+		more += interlockDetail
 	}
 	if q.interlocked && q.seals {
 		more += sealsDetail

@@ -57,15 +57,15 @@ WITH RECURSIVE
       SELECT coalesce((SELECT xmin FROM pg_publication_rel WHERE prrelid = r.oid AND prqual IS NULL AND prattrs IS NULL
           AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'freshet_partitions')),
         (SELECT xmin FROM pg_proc WHERE proname = concat('unlisted_', r.oid)::name AND pronamespace = to_regnamespace('freshet') LIMIT 1)) AS listing
-      WHERE r.partition AND {{listing}} OFFSET 0) l ON true
+      WHERE r.partition OFFSET 0) l ON true
     LEFT JOIN LATERAL ( -- See freshet.birthmark_start.
       SELECT CASE WHEN split_part(description, ' ', -1) <> r.oid::text THEN description ^@ format('Freshet %s knows %s.%s as %s ',
         (SELECT oid FROM pg_class WHERE relname = 'shard' AND relnamespace = to_regnamespace('freshet')), (SELECT nspname FROM pg_namespace WHERE oid = r.schema), r.name, to_hex(hashname(r.name))) END AS restored
-      FROM pg_description WHERE objoid = r.key_oid AND classoid = 'pg_constraint'::regclass AND {{listing}} OFFSET 0) born ON true,
+      FROM pg_description WHERE objoid = r.key_oid AND classoid = 'pg_constraint'::regclass OFFSET 0) born ON true,
     LATERAL (SELECT born.restored OR r.link IS NULL AND r.oid::text <> ALL (( -- See freshet.check_roll.
       SELECT words[4:] FROM pg_description, string_to_array(description, ' ') words
       WHERE objoid = (SELECT oid FROM pg_class WHERE relname = 'commands' AND relnamespace = to_regnamespace('freshet')) AND classoid = 'pg_class'::regclass
-        AND words[1] = pg_description.xmin::text AND {{listing}} AND (words[2] <> (SELECT oid::text FROM pg_publication WHERE pubname = 'freshet')
+        AND words[1] = pg_description.xmin::text AND (words[2] <> (SELECT oid::text FROM pg_publication WHERE pubname = 'freshet')
           OR nullif(words[3], '0') <> (SELECT oid::text FROM pg_event_trigger WHERE evtname = 'freshet')))::text[])
       OR r.link IS NULL AND EXISTS ( -- See freshet.misses_emptying.
         SELECT FROM pg_trigger WHERE tgrelid = (SELECT oid FROM pg_class WHERE relname = 'badge' AND relnamespace = to_regnamespace('freshet'))
@@ -95,7 +95,7 @@ WITH RECURSIVE
           NOT pubviaroot AND (SELECT relkind = 'p' FROM pg_class WHERE oid = prrelid) AS filterable
         FROM pg_publication_rel WHERE prpubid = p.oid OFFSET 0) r
       WHERE pubname = 'freshet') own, LATERAL (
-      SELECT own.*, CASE WHEN filterable AND {{listing}}
+      SELECT own.*, CASE WHEN filterable
         THEN (SELECT xmin FROM pg_publication WHERE pubname = 'freshet_partitions' AND pubinsert AND pubupdate AND pubdelete AND NOT pubviaroot) END AS partitions OFFSET 0) f
     UNION ALL
     SELECT 'currency', hash_record_extended(f, 0), to_json(f), NULL FROM ({{currencies}}) f

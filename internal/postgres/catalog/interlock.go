@@ -13,9 +13,6 @@ import (
 	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
 
-// InterlockFormat is the first format of the set-up that has the interlock.
-const InterlockFormat = 4
-
 // interlockDetail follows details.sql's first SELECT. The set-up's functions judge its own triggers.
 const interlockDetail = `
 UNION ALL
@@ -24,7 +21,7 @@ SELECT 'interlock', 0, to_json(f) FROM (
 UNION ALL
 SELECT 'guards', 0, to_json(f) FROM (
   SELECT oid, NOT freshet.has_triggers(oid, '%timeline%') AS unsealed,
-    NOT {{tested}} AS unconfined,
+    NOT freshet.is_stamped(oid) AS unconfined,
     (SELECT bool_or(tgenabled <> 'A') FROM pg_trigger WHERE tgrelid = r.oid AND tgname = ANY (freshet.trigger_names())) AS disabled
   FROM relations r WHERE link IS NOT NULL AND partition) f`
 
@@ -65,34 +62,10 @@ type interlockFact struct {
 
 // HasInterlock reports whether the role can call the functions by which the set-up shows its interlock.
 func HasInterlock(ctx context.Context, conn *pgconn.PgConn) (bool, error) {
-	found, err := findFunctions(ctx, conn)
-	return found.interlocked, err
-}
-
-// functions says which of the set-up's a reading can call.
-type functions struct {
-	// interlocked says that the set-up has those of the interlock.
-	interlocked bool
-	// stamped says that it also has freshet.is_stamped, which format 4 lacks.
-	stamped bool
-}
-
-func findFunctions(ctx context.Context, conn *pgconn.PgConn) (functions, error) {
-	rows, err := postgres.Query(ctx, conn, `SELECT count(DISTINCT proname) FILTER (WHERE proname <> 'is_stamped') = 5, bool_or(proname = 'is_stamped') FROM pg_proc
+	rows, err := postgres.Query(ctx, conn, `SELECT count(DISTINCT proname) = 6 FROM pg_proc
 WHERE proname IN ('seal', 'unadmitted', 'leaky', 'guarded', 'confined', 'is_stamped') AND pronamespace = to_regnamespace('freshet')
   AND has_schema_privilege(pronamespace, 'USAGE') AND has_function_privilege(oid, 'EXECUTE')`)
-	if len(rows) != 1 {
-		return functions{}, err
-	}
-	return functions{interlocked: rows[0][0] == "t", stamped: rows[0][1] == "t"}, err
-}
-
-func (f functions) interlockSQL() string {
-	tested := "freshet.has_triggers(oid, '%bucket%')"
-	if f.stamped {
-		tested = "freshet.is_stamped(oid)"
-	}
-	return strings.Replace(interlockDetail, "{{tested}}", tested, 1)
+	return len(rows) == 1 && rows[0][0] == "t", err
 }
 
 // shardFact is the one fact that cannot be asked for before the set-up SQL has run. It has the file's
@@ -113,13 +86,9 @@ func shardFact(spec config.Spec) string {
 
 // checkGuarded reports a table that has less protection than the file says.
 func (f *facts) checkGuarded(index int, name sqltext.Relation) error {
-	const fix = runSetup + ", or set `interlock: off` for the shard"
-	switch {
-	case f.shard.Excused:
-	case f.shard.Format < InterlockFormat:
-		return fmt.Errorf("the shard's set-up is from an older release, which has no interlock; %s", fix)
-	case !f.interlocks[index].Guarded:
-		return fmt.Errorf("%s lacks the interlock, since its triggers are missing or disabled, or it was set up with that off; %s", name, fix)
+	if f.shard.Excused || f.interlocks[index].Guarded {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("%s lacks the interlock, since its triggers are missing or disabled, or it was set up with that off; "+
+		"%s, or set `interlock: off` for the shard", name, runSetup)
 }

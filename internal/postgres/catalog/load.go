@@ -26,7 +26,7 @@ func Load(ctx context.Context, conn *pgconn.PgConn, spec config.Spec) (*origin.C
 func (f *facts) describe(spec config.Spec) *origin.Catalog {
 	f.judgePartitions()
 	catalog := &origin.Catalog{Fingerprint: origin.Fingerprint(f.hash ^ hashConfiguration(spec))}
-	catalog.OldSetUp = f.shard.Format != 0 && f.shard.Format < RightsFormat
+	catalog.OldSetUp = f.shard.Format != 0 && f.shard.Format < setup.Format
 	spec = f.beforeSplit(spec)
 	for i, configured := range spec.Tables {
 		described := origin.Table{Table: keysOf(spec, configured), Source: setup.RelationOf(configured).String(), Definition: configured.Definition()}

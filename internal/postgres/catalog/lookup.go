@@ -150,10 +150,9 @@ func (f *facts) addSortColumn(t *table, column columnFact, descending bool) erro
 }
 
 // hideUncached keeps the values of columns that are not cached out of a look-up's entries, which then cannot be edited.
-// It waits for the set-up that ends an upgrade, since a node of the release before would take such an entry for one that can.
 func (f *facts) hideUncached(t *table) {
 	uncached := func(c columnFact) bool { return indexOf(t.columns, c.Name) < 0 && indexOf(t.key, c.Name) < 0 }
-	t.plan.Bare = t.keys.IsEdited() && f.shard.Format >= RightsFormat && slices.ContainsFunc(slices.Concat(t.primaryKey, t.sorted), uncached)
+	t.plan.Bare = t.keys.IsEdited() && slices.ContainsFunc(slices.Concat(t.primaryKey, t.sorted), uncached)
 }
 
 // checkIdentity reports a relation whose updates and deletes would not say which entry their row has left.

@@ -16,8 +16,7 @@ import (
 
 // LoadOwnership reads the shard's claims from one snapshot, in the order of their buckets.
 func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership, error) {
-	rows, err := postgres.Query(ctx, conn, `SELECT s.id, s.epoch, o.bucket, o.epoch, o.owned, pg_catalog.to_regclass('freshet.confirmed') IS NOT NULL,
-			pg_catalog.to_regproc('freshet.table_restored') IS NOT NULL
+	rows, err := postgres.Query(ctx, conn, `SELECT s.id, s.epoch, o.bucket, o.epoch, o.owned
 		FROM freshet.shard s LEFT JOIN freshet.ownership o ON true ORDER BY o.bucket`)
 	switch {
 	case NotSetUp(err):
@@ -45,8 +44,7 @@ func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership,
 			Owned:  values[4] == "t",
 		})
 	}
-	notesRestores := rows[0][6] == "t"
-	if err == nil && rows[0][5] == "t" { // Format 2 lacks the tables.
+	if err == nil {
 		// A row that another transaction wrote was restored from a dump, or replicated. One that is older
 		// than the database's own entry came with a template, or with a database that has since taken this name.
 		if rows, err = postgres.Query(ctx, conn, `SELECT booted, epoch FROM freshet.confirmed c, pg_catalog.pg_database d
@@ -95,10 +93,13 @@ func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership,
 			}
 		}
 	}
-	if err == nil && notesRestores {
+	if err == nil {
 		if rows, err = postgres.Query(ctx, conn, "SELECT coalesce(freshet.table_restored(), 0)"); err == nil {
 			ownership.TableRestored = wal.LSN(number(rows[0][0], 63))
 		}
+	}
+	if NotSetUp(err) {
+		return nil, fmt.Errorf("read ownership: %w; %s", err, runSetup)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read ownership: %w", err)

@@ -118,11 +118,7 @@ func names(columns []string) string {
 }
 
 func factsOf(tables, shard, partitions, indexes string) string {
-	listing := "true"
-	if shard != "" { // a shard that is taken back to the last release keeps its listings, which that does not see
-		listing = fmt.Sprintf("EXISTS (SELECT FROM freshet.shard WHERE format >= %d)", listingFormat)
-	}
-	return strings.NewReplacer("{{tables}}", tables, "{{shard}}", shard, "{{listing}}", listing, "{{partitions}}", partitions, "{{indexes}}", indexes).Replace(withCurrencies(factsSQL))
+	return strings.NewReplacer("{{tables}}", tables, "{{shard}}", shard, "{{partitions}}", partitions, "{{indexes}}", indexes).Replace(withCurrencies(factsSQL))
 }
 
 // PublishedSQL returns one value, which changes with any DDL that touches a published table, cached

@@ -10,7 +10,6 @@ import (
 )
 
 // RoleSQL returns one row of RoleColumns values, for JudgeRole. It needs HasInterlock.
-// It does the work of freshet.is_cache_role, which format 4 lacks.
 const RoleSQL = `SELECT EXISTS (SELECT FROM pg_roles WHERE pg_has_role(session_user, oid, 'MEMBER') AND oid = ANY (
     ARRAY(SELECT grantee FROM pg_attribute, aclexplode(attacl) WHERE attrelid = 'freshet.tables'::regclass AND attname = 'reader' AND privilege_type = 'SELECT')
     || to_regrole(quote_ident(freshet.cache_role()))::oid)),

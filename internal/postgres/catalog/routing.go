@@ -69,7 +69,7 @@ func (f *facts) routesAs(spec config.Spec, configured config.Table) bool {
 	return f.shard.Buckets == spec.Routing.Buckets && slices.Contains(f.shard.Prefixes, setup.Signature(spec, configured))
 }
 
-// checkRouted reports a routing that the shard's rows have not been compared with. Format 2 records none.
+// checkRouted reports a routing that the shard's rows have not been compared with.
 func (f *facts) checkRouted(spec config.Spec, configured config.Table, t *table) error {
 	recorded, column, kind := f.shard.Prefixes, t.key[t.keys.RouteColumn], t.keys.Key[t.keys.RouteColumn].Kind()
 	byName := fmt.Sprintf("%s:@%s %s", configured.Name, kind, column.Name)
@@ -82,7 +82,7 @@ func (f *facts) checkRouted(spec config.Spec, configured config.Table, t *table)
 	//  2. The nodes go on serving the look-up, without the rows that have moved.
 	case !signed && t.spansBuckets(configured):
 		return fmt.Errorf("the shard was not set up for look-up %s; %s", configured.Name, runSetup)
-	case unsharded(spec) && !f.shard.Outgrown, f.shard.Format < RoutedFormat:
+	case unsharded(spec) && !f.shard.Outgrown:
 	case !signed:
 		return fmt.Errorf("the shard was set up with another routing for table %s, or none; correct the configuration, or %s", configured.Name, runSetup)
 	case slices.ContainsFunc(recorded, func(mark string) bool { return strings.HasPrefix(mark, configured.Name+":@") }) &&

@@ -27,17 +27,8 @@ const (
 	identityFull     = "f"
 )
 
-// Formats of the set-up.
-const (
-	// oldestFormat is that of the oldest whose shards are served.
-	oldestFormat = 2
-	// RoutedFormat is the first that records the routing, and checks moves.
-	RoutedFormat = 3
-	// RightsFormat is the first that keeps its role's rights to itself.
-	RightsFormat = 5
-	// listingFormat is the first that has setup.PartitionsPublication.
-	listingFormat = 5
-)
+// OldestFormat is that of the last release's set-up. Nodes are upgraded before the set-up, so they serve it too.
+const OldestFormat = 5
 
 // heapMethod is the oid of the built-in table access method.
 const heapMethod = 2
@@ -59,7 +50,7 @@ func (f *facts) checkShard(spec config.Spec) error {
 	switch {
 	case f.shard.Format == 0:
 		return errors.New("the shard is not set up; " + runSetup)
-	case f.shard.Format < oldestFormat:
+	case f.shard.Format < OldestFormat:
 		return fmt.Errorf("the shard has set-up format %d, which is too old; %s", f.shard.Format, runSetup)
 	case f.shard.Format > setup.Format:
 		return fmt.Errorf("the shard has set-up format %d, and this node knows only %d; upgrade the node", f.shard.Format, setup.Format)
@@ -82,12 +73,11 @@ func (f *facts) checkPublished(tree []relationFact, name sqltext.Relation) error
 			return fmt.Errorf("publication %s has a row filter or column list for %s; %s", setup.Publication, sqltext.Identifier(r.Name), runSetup)
 		}
 	}
-	// An older set-up that could make no event trigger had no other guard, and must be served until it is upgraded.
-	if published.Filterable && published.EventTrigger == "" && f.shard.Format >= InterlockFormat {
+	if published.Filterable && published.EventTrigger == "" {
 		return fmt.Errorf("%s is partitioned, and event trigger freshet is missing or not always enabled, so a row filter could hide its writes; "+
 			"run ALTER EVENT TRIGGER freshet ENABLE ALWAYS, or %s", name, runSetup)
 	}
-	if published.Filterable && f.shard.Format >= listingFormat {
+	if published.Filterable {
 		return f.checkListed(tree)
 	}
 	return nil

@@ -230,20 +230,18 @@ func readRecord(ctx context.Context, target postgres.Target) (*shardRecord, erro
 	}
 	defer postgres.Close(conn)
 	record, err := queryJSON[shardRecord](ctx, conn, "SELECT to_json(s) FROM freshet.shard s")
-	if err != nil || record.Format < catalog.InterlockFormat {
+	if err != nil || record.Format < catalog.OldestFormat {
 		return record, err
 	}
 	if fuller, err := queryJSON[shardRecord](ctx, conn, interlockedRecordSQL); err == nil {
 		record = fuller
 	}
-	if record.Format >= catalog.RightsFormat {
-		if rights, err := queryJSON[shardRecord](ctx, conn, rightsSQL); err == nil {
-			record.Overprivileged, record.Unmanaged, record.SetUpRole = rights.Overprivileged, rights.Unmanaged, rights.SetUpRole
-		}
-		_, err := postgres.Query(ctx, conn, "SELECT freshet.keep_readable(freshet.cached_relations())")
-		if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && strings.Contains(refusal.Where, "freshet.refuse_") {
-			record.ForeignCode = refusal.Message
-		}
+	if rights, err := queryJSON[shardRecord](ctx, conn, rightsSQL); err == nil {
+		record.Overprivileged, record.Unmanaged, record.SetUpRole = rights.Overprivileged, rights.Unmanaged, rights.SetUpRole
+	}
+	_, err = postgres.Query(ctx, conn, "SELECT freshet.keep_readable(freshet.cached_relations())")
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && strings.Contains(refusal.Where, "freshet.refuse_") {
+		record.ForeignCode = refusal.Message
 	}
 	return record, nil // The tables' problems tell of a damaged set-up.
 }

@@ -148,9 +148,8 @@ func judgeRights(n notes, record *shardRecord, rerun string) {
 			"make "+record.SetUpRole+" a superuser again, or a member of each of those roles")
 	}
 	switch {
-	case record.Format < catalog.InterlockFormat:
-		n.warn(setup.OldProblem+", and has no interlock", rerun)
-	case record.Format < catalog.RightsFormat:
+	case record.Format < catalog.OldestFormat: // Each table's problem says so.
+	case record.Format < setup.Format:
 		n.warn(setup.OldProblem, "once every node has this release, "+rerun)
 	case len(record.Overprivileged) > 0:
 		n.warn("schema freshet gives "+strings.Join(record.Overprivileged, " and ")+" more rights than the manual does", rerun+", which takes those back")

@@ -8,7 +8,6 @@ import (
 
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
-	"github.com/freshet/freshet/internal/postgres/catalog"
 )
 
 // leadsOf returns the leading member of each shard that has one and is set up.
@@ -108,12 +107,8 @@ func judgeOwnership(n notes, buckets int, leads []*member, complete bool, rememb
 		}
 		affected[t] = append(affected[t], keyspace.Bucket(bucket))
 	}
-	older := slices.ContainsFunc(leads, func(m *member) bool { return m.record.Format < catalog.RoutedFormat })
 	for _, t := range troubles {
 		fix := strings.Replace(t.fix, "BUCKETS", affected[t].SQL(), 1)
-		if older && strings.Contains(fix, "freshet.seize") {
-			fix = "first renew each set-up that is from an older release, which has no freshet.seize; " + fix
-		}
 		n.fault(t.problem+" "+plural(len(affected[t]), "bucket"), fix)
 	}
 }

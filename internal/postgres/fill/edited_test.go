@@ -3,7 +3,6 @@ package fill_test
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -114,14 +113,6 @@ func afterCommit(table keyspace.Table, key string, entry []byte, changes []origi
 
 func TestALookupThatTheStreamKeepsCurrentIsWhatAFillGives(t *testing.T) {
 	t.Parallel()
-	// Until the set-up has this format, lists are also edited by columns that are not cached.
-	for _, format := range []int{catalog.RightsFormat - 1, catalog.RightsFormat} {
-		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { compareEditsWithFills(t, format) })
-	}
-}
-
-func compareEditsWithFills(t *testing.T, format int) {
-	t.Parallel()
 	for seed, identity := range []string{"FULL", "USING INDEX by_rider"} {
 		t.Run(identity, func(t *testing.T) {
 			t.Parallel()
@@ -140,7 +131,6 @@ func compareEditsWithFills(t *testing.T, format int) {
 				f.spec.Tables = append(f.spec.Tables, narrow)
 			}
 			f.replan()
-			f.exec(fmt.Sprint("UPDATE freshet.shard SET format = ", format))
 			described, err := catalog.Load(t.Context(), pgtest.Connect(t, f.Primary().TierURL).PgConn(), f.spec)
 			shardtest.Must(t, err)
 			commit, random := f.streamCommits(described), randomRides{rand.New(rand.NewPCG(uint64(seed), 0))}
@@ -168,7 +158,7 @@ func compareEditsWithFills(t *testing.T, format int) {
 				}
 			}
 			for _, table := range described.Tables[1:] {
-				bare := format >= catalog.RightsFormat && strings.HasPrefix(table.Name, "narrow_")
+				bare := strings.HasPrefix(table.Name, "narrow_")
 				if followed[table.Name] < 20 && !bare {
 					t.Errorf("too few changes of %s needed no fill: %v", table.Name, followed)
 				}

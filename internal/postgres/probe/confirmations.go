@@ -12,7 +12,7 @@ const prepareConfirmationsSQL = `PREPARE freshet_confirmations AS
 SELECT ARRAY(SELECT ARRAY[pid::text, coalesce(flushed, '0/0')::text, passed_over::text] FROM freshet.confirmations());`
 
 // confirmationsSQL asks a primary what it knows of the standbys that its commits may wait for. It is
-// prepared at its first use, since an earlier set-up lacks the function.
+// prepared at its first use, since a shard that is not set up lacks the function.
 func (s *connection) confirmationsSQL() (sql string) {
 	if !s.confirmationsPrepared {
 		sql, s.confirmationsPrepared = prepareConfirmationsSQL, true

@@ -34,7 +34,7 @@ PREPARE freshet_standbys AS SELECT
   ` + callableSQL + `'replay_rests'), ` + callableSQL + `'commit_waits'), ` + callableSQL + `'not_committing'),
   ` + callableSQL + `'receiver_name'), ` + weakRoleSQL + `, ` + ownSettingSQL
 
-// callableSQL, with a name and a parenthesis after it, is whether the role can call a function that an earlier set-up did not make.
+// callableSQL, with a name and a parenthesis after it, is whether the role can call a function of the set-up, which a shard may lack.
 const callableSQL = `EXISTS (SELECT FROM pg_proc WHERE pronargs = 0 AND pronamespace = to_regnamespace('freshet')
     AND has_schema_privilege(pronamespace, 'USAGE') AND has_function_privilege(oid, 'EXECUTE') AND proname = `
 

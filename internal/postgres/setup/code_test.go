@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/released"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
@@ -53,7 +54,7 @@ func TestAnUpgradeStopsRatherThanEndATablesReads(t *testing.T) {
 	t.Parallel()
 	m := pgtest.Start(t, pgtest.Options{}).Primary()
 	pgtest.Exec(t, m, ownersCode+tripsSQL+"; CREATE INDEX ON trips (status) WHERE note() = 0")
-	pgtest.Exec(t, m, read(t, "testdata/format4.sql"))
+	pgtest.Exec(t, m, released.Format4.SetUp(t, 0))
 	expectError(t, m, presentSetUp(), couldRunCode)
 	pgtest.Exec(t, m, "ALTER FUNCTION note OWNER TO CURRENT_USER;"+presentSetUp())
 }

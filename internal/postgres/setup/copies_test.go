@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"os"
 	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/freshet/freshet/internal/lab/released"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -134,15 +134,14 @@ func TestASubscriptionMovesBucketsAsAMover(t *testing.T) {
 }
 
 func TestAnEarlierFormatIsMigratedUnderLoad(t *testing.T) {
-	for format, path := range map[string]string{"2": "../../../test/e2e/testdata/setup-format2.sql", "3": "testdata/format3.sql"} {
-		t.Run(format, func(t *testing.T) {
+	for _, from := range []released.Release{released.Format2, released.Format3} {
+		t.Run(string(from), func(t *testing.T) {
 			t.Parallel()
-			earlier, err := os.ReadFile(path)
-			shardtest.Must(t, err)
+			earlier := from.SetUp(t, 0)
 			m, spec := pgtest.Start(t, pgtest.Options{}).Primary(), specOf(2)
 			spec.Routing.Buckets = 4
 			pgtest.Exec(t, m, partitioned+"; CREATE TABLE late PARTITION OF trips DEFAULT")
-			pgtest.Exec(t, m, string(earlier))
+			pgtest.Exec(t, m, earlier)
 			restartAsStandby(t, m)
 			pgtest.Exec(t, m, "SELECT pg_promote()")
 
@@ -163,7 +162,7 @@ func TestAnEarlierFormatIsMigratedUnderLoad(t *testing.T) {
 				shardtest.Must(t, <-done)
 			})
 			expect(t, m, "SELECT count(*) FROM trips", fmt.Sprint(2+2*(written[0]+written[1]+written[2]+written[3])))
-			expect(t, m, "SELECT (format, "+isConfined+", freshet.seal() <> 0, freshet.unadmitted()) FROM freshet.shard", "(5,t,t,f)")
+			expect(t, m, "SELECT (format, "+isConfined+", freshet.seal() <> 0, freshet.unadmitted()) FROM freshet.shard", fmt.Sprintf("(%d,t,t,f)", setup.Format))
 			expectError(t, m, "INSERT INTO trips VALUES (1)", "FR003")
 			release(t, m, "{0}")
 		})
@@ -172,11 +171,10 @@ func TestAnEarlierFormatIsMigratedUnderLoad(t *testing.T) {
 
 func TestASubscriberCanBeAddedToAMigratedShard(t *testing.T) {
 	t.Parallel()
-	earlier, err := os.ReadFile("testdata/format3.sql")
-	shardtest.Must(t, err)
+	earlier := released.Format3.SetUp(t, 0)
 	m, subscriber, spec := pgtest.Start(t, pgtest.Options{}).Primary(), pgtest.Start(t, pgtest.Options{Number: 1}).Primary(), specOf(2)
 	spec.Routing.Buckets = 4
-	pgtest.Exec(t, m, tripsSQL+";"+string(earlier)+"CREATE PUBLICATION everything FOR ALL TABLES")
+	pgtest.Exec(t, m, tripsSQL+";"+earlier+"CREATE PUBLICATION everything FOR ALL TABLES")
 	pgtest.Exec(t, m, setup.SQL(spec, 0, pgshard.TierRole))
 	pgtest.Exec(t, subscriber, tripsSQL+";"+setup.SubscriberSQL())
 	pgtest.Exec(t, subscriber, "CREATE SUBSCRIPTION copy CONNECTION "+sqltext.Literal(m.DSN)+" PUBLICATION everything")

@@ -2,13 +2,13 @@ package setup_test
 
 import (
 	"fmt"
-	"os"
 	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/released"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -213,12 +213,11 @@ func TestImplicitCastsToTextStopNothing(t *testing.T) {
 
 func TestAnUpgradeReadsOnlyPartitionsThatNoEventTriggerWatched(t *testing.T) {
 	t.Parallel()
-	released, err := os.ReadFile("testdata/format4.sql")
-	shardtest.Must(t, err)
+	earlier := released.Format4.SetUp(t, 0)
 	for _, watched := range []bool{true, false} {
 		m, script := pgtest.Start(t, pgtest.Options{}).Primary(), setup.SQL(specOf(2), 0, pgshard.TierRole)
 		pgtest.Exec(t, m, partitioned)
-		pgtest.Exec(t, m, string(released))
+		pgtest.Exec(t, m, earlier)
 		pgtest.Exec(t, m, asMover+"INSERT INTO trips VALUES (1)")
 		if watched {
 			pgtest.Exec(t, m, script)

@@ -3,12 +3,12 @@ package setup_test
 import (
 	"cmp"
 	"errors"
-	"os"
 	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/lab/released"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -18,16 +18,16 @@ import (
 
 func TestADumpOfAnEarlierFormatIsRestoredOverItsUpgrade(t *testing.T) {
 	t.Parallel()
-	earlier, err := os.ReadFile("testdata/format4.sql")
-	shardtest.Must(t, err)
+	earlier := released.Format4.SetUp(t, 0)
 	primary := pgtest.Start(t, pgtest.Options{}).Primary()
-	pgtest.Exec(t, primary, tripsSQL+";"+string(earlier))
+	pgtest.Exec(t, primary, tripsSQL+";"+earlier)
 	// The statements with which the dump clears the way.
 	before, _, _ := strings.Cut(string(dump(t, primary, "--clean", "--if-exists")), "\nCREATE ")
 	drops := "BEGIN;" + strings.Join(regexp.MustCompile(`(?m)^(DROP|ALTER) .*;$`).FindAllString(before, -1), "") + "ROLLBACK"
 	pgtest.Exec(t, primary, drops)
 	pgtest.Exec(t, primary, setup.SQL(specOf(2), 0, pgshard.TierRole))
-	if err = primary.Exec(t.Context(), drops); err != nil && !strings.Contains(err.Error(), "2BP01") {
+	err := primary.Exec(t.Context(), drops)
+	if err != nil && !strings.Contains(err.Error(), "2BP01") {
 		t.Fatal(err)
 	}
 	knownbug.Expect(t, "U306", err)

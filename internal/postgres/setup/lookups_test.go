@@ -1,12 +1,12 @@
 package setup_test
 
 import (
-	"os"
 	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/freshet/freshet/internal/lab/released"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -184,10 +184,9 @@ func TestOneRunNamesEveryTableThatCannotBeServed(t *testing.T) {
 func TestAShardOfTheLastReleaseTakesALookUp(t *testing.T) {
 	t.Parallel()
 	m := pgtest.Start(t, pgtest.Options{}).Primary()
-	released, err := os.ReadFile("testdata/format3.sql")
-	shardtest.Must(t, err)
+	earlier := released.Format3.SetUp(t, 0)
 	pgtest.Exec(t, m, ridersTrips)
-	pgtest.Exec(t, m, string(released))
+	pgtest.Exec(t, m, earlier)
 	spec := specOf(2)
 	spec.Tables = shardtest.SpecOf(t, 2, byRider).Tables
 	pgtest.Exec(t, m, setup.SQL(spec, 0, pgshard.TierRole))

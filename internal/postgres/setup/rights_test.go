@@ -1,6 +1,7 @@
 package setup_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/released"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -72,17 +74,15 @@ func presentSetUp() string { return setup.SQL(fourBuckets(), 0, pgshard.TierRole
 // forEachHistory runs a test on a shard that is set up anew, and on one from each earlier format.
 func forEachHistory(t *testing.T, test func(t *testing.T, m *pgshard.Member)) {
 	t.Parallel()
-	for name, path := range map[string]string{
-		"new": "", "from 2": "../../../test/e2e/testdata/setup-format2.sql", "from 3": "testdata/format3.sql", "from 4": "testdata/format4.sql",
-	} {
-		t.Run(name, func(t *testing.T) {
+	for _, from := range append([]released.Release{""}, released.All...) {
+		t.Run(cmp.Or(string(from), "new"), func(t *testing.T) {
 			t.Parallel()
 			m := pgtest.Start(t, pgtest.Options{}).Primary()
 			pgtest.Exec(t, m, tripsSQL+";"+withRoles)
-			if path == "" {
+			if from == "" {
 				pgtest.Exec(t, m, presentSetUp()+moversGrants(t))
 			} else {
-				pgtest.Exec(t, m, read(t, path)+oldMoversGrants+"SET ROLE app; GRANT ALL ON freshet.shard TO visitor")
+				pgtest.Exec(t, m, from.SetUp(t, 0)+oldMoversGrants+"SET ROLE app; GRANT ALL ON freshet.shard TO visitor")
 				pgtest.Exec(t, m, presentSetUp())
 			}
 			test(t, m)
@@ -202,7 +202,7 @@ func TestTheSetUpRunsNothingThatALesserRoleLeftInItsWay(t *testing.T) {
 	expectError(t, m, presentSetUp(), "schema freshet belongs to role app")
 	pgtest.Exec(t, m, "DROP SCHEMA freshet CASCADE")
 
-	pgtest.Exec(t, m, read(t, "testdata/format4.sql")+"SET ROLE app; CREATE FUNCTION freshet.compile_buckets(text) RETURNS void "+trap)
+	pgtest.Exec(t, m, released.Format4.SetUp(t, 0)+"SET ROLE app; CREATE FUNCTION freshet.compile_buckets(text) RETURNS void "+trap)
 	expectError(t, m, presentSetUp(), "function freshet.compile_buckets(text) belongs to role app")
 	pgtest.Exec(t, m, "DROP FUNCTION freshet.compile_buckets(text)")
 
@@ -223,7 +223,7 @@ func TestASuperuserRepeatsALesserRolesSetUpOnlyIfItTrustsThatRole(t *testing.T) 
 	m := pgtest.Start(t, pgtest.Options{}).Primary()
 	pgtest.Exec(t, m, tripsSQL+";"+withAdmin)
 	const asAdmin = "SET SESSION AUTHORIZATION admin;"
-	pgtest.Exec(t, m, asAdmin+read(t, "testdata/format4.sql"))
+	pgtest.Exec(t, m, asAdmin+released.Format4.SetUp(t, 0))
 	expectError(t, m, presentSetUp(), "belongs to role admin")
 	pgtest.Exec(t, m, "SET freshet.owners_trusted = on;"+presentSetUp())
 	expect(t, m, "SELECT string_agg(DISTINCT proowner::regrole::text, ' ') FROM pg_proc WHERE pronamespace = 'freshet'::regnamespace", "admin")
@@ -249,9 +249,9 @@ func TestAnUpgradeKeepsWhatAWriteOrATokenUnderWayMayCall(t *testing.T) {
 			UNION SELECT callee.oid, by_writer AND NOT caller.prosecdef FROM reached JOIN own caller USING (oid)
 				JOIN own callee ON strpos(caller.body, 'freshet.' || callee.proname || '(') > 0)
 		SELECT json_object_agg(oid::regprocedure::text, by_writer ORDER BY by_writer) FROM reached`
-	for _, path := range []string{"../../../test/e2e/testdata/setup-format2.sql", "testdata/format3.sql", "testdata/format4.sql"} {
+	for _, from := range released.All {
 		m := pgtest.Start(t, pgtest.Options{}).Primary()
-		pgtest.Exec(t, m, tripsSQL+";"+read(t, path))
+		pgtest.Exec(t, m, tripsSQL+";"+from.SetUp(t, 0))
 		functions := pgtest.Value[map[string]bool](t, m, reached)
 		pgtest.Exec(t, m, presentSetUp())
 		for signature, byWriter := range functions {
@@ -260,10 +260,17 @@ func TestAnUpgradeKeepsWhatAWriteOrATokenUnderWayMayCall(t *testing.T) {
 	}
 }
 
-func TestFormat4IsUpgradedWithNoFailedWriteOrToken(t *testing.T) {
+func TestASetUpWithTheInterlockIsUpgradedWithNoFailedWriteOrToken(t *testing.T) {
+	t.Parallel()
+	for _, from := range []released.Release{released.Format4, released.Format5} {
+		t.Run(string(from), func(t *testing.T) { upgradeBesideWriters(t, from) })
+	}
+}
+
+func upgradeBesideWriters(t *testing.T, from released.Release) {
 	t.Parallel()
 	m := pgtest.Start(t, pgtest.Options{}).Primary()
-	pgtest.Exec(t, m, tripsSQL+";"+withRoles+"GRANT INSERT ON trips TO app, visitor;"+read(t, "testdata/format4.sql"))
+	pgtest.Exec(t, m, tripsSQL+";"+withRoles+"GRANT INSERT ON trips TO app, visitor;"+from.SetUp(t, 0))
 	seal := pgtest.Value[string](t, m, "SELECT freshet.seal()::text")
 	underLoad(t, m, func(ctx context.Context, conn *pgx.Conn, writer, n int) error {
 		_, err := conn.Exec(ctx, fmt.Sprintf("SET ROLE %s; BEGIN; INSERT INTO trips VALUES (%d); COMMIT; SELECT freshet.token('trips:%[2]d')",
@@ -275,7 +282,7 @@ func TestFormat4IsUpgradedWithNoFailedWriteOrToken(t *testing.T) {
 			expect(t, m, "SELECT format >= 4 AND "+isConfined+" FROM freshet.shard", "true")
 		}
 	})
-	expect(t, m, "SELECT (format, freshet.seal(), freshet.unadmitted()) FROM freshet.shard", "(5,"+seal+",f)")
+	expect(t, m, "SELECT (format, freshet.seal(), freshet.unadmitted()) FROM freshet.shard", fmt.Sprintf("(%d,%s,f)", setup.Format, seal))
 }
 
 func TestAStrangersTriggersHoldUpNoMigration(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/released"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 )
@@ -39,7 +40,7 @@ func TestASetUpThatWasCutShortStillWaitsForATableThatWasCached(t *testing.T) {
 func TestAStrangersViewHoldsUpNoUpgrade(t *testing.T) {
 	t.Parallel()
 	m := pgtest.Start(t, pgtest.Options{}).Primary()
-	pgtest.Exec(t, m, tripsSQL+";"+read(t, "testdata/format4.sql"))
+	pgtest.Exec(t, m, tripsSQL+";"+released.Format4.SetUp(t, 0))
 	pgtest.Exec(t, m, ownersCode+pgtest.Value[string](t, m, `SELECT format('CREATE VIEW bait AS SELECT ARRAY[%s] AS names', string_agg(format('%L::regprocedure', oid), ', '))
 		FROM pg_proc WHERE pronamespace = 'freshet'::regnamespace`))
 	pgtest.Exec(t, m, presentSetUp())

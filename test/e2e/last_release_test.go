@@ -1,9 +1,7 @@
 package e2e
 
 import (
-	"cmp"
 	"fmt"
-	"os"
 	"os/exec"
 	"strings"
 	"syscall"
@@ -11,19 +9,16 @@ import (
 	"time"
 
 	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/lab/released"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/node/admin"
+	"github.com/freshet/freshet/internal/postgres/catalog"
 	"github.com/freshet/freshet/internal/postgres/setup"
 )
 
-// format4Release may name def741c's program, as it does in CI. Without it, this one stands in for its nodes.
-var format4Release = os.Getenv("FRESHET_FORMAT4_RELEASE")
-
 // The steps are the changelog's.
-func TestSetUpFormat4IsUpgradedAndBroughtBackWithNoRefusal(t *testing.T) {
+func TestTheLastReleaseIsUpgradedAndBroughtBackWithNoRefusal(t *testing.T) {
 	t.Parallel()
-	script, err := os.ReadFile("../../internal/postgres/setup/testdata/format4.sql")
-	check(t, err)
 	c := newTier(t)
 	for shard := range 2 {
 		s := c.addShard(layout{watched: true, store: pgtest.Options{Replicas: 1}, schema: fmt.Sprint(tripsSchema, "DELETE FROM trips WHERE id % 2 <> ", shard)})
@@ -31,10 +26,11 @@ func TestSetUpFormat4IsUpgradedAndBroughtBackWithNoRefusal(t *testing.T) {
 		const quietRev = "777777777777"
 		s.audit.Only = []byte(quietRev)
 		s.exec("UPDATE trips SET rev = " + quietRev + " WHERE id >= 200")
-		s.exec(strings.Replace(string(script), `"shard": 0`, fmt.Sprint(`"shard": `, shard), 1))
+		s.exec(released.Last.SetUp(t, shard))
 	}
-	c.tables, c.settings, c.program = "trips", fourBuckets, format4Release
+	c.tables, c.settings, c.program = "trips", fourBuckets, released.Last.Program(t)
 	c.start(3)
+	var err error
 	// A machine that is short of CPU may make a read slow, which is no refusal.
 	c.client, err = freshet.Connect(t.Context(), freshet.Options{Addrs: []string{c.nodes[0].addr, c.nodes[1].addr}, Timeout: 5 * bound})
 	check(t, err)
@@ -86,9 +82,9 @@ func TestSetUpFormat4IsUpgradedAndBroughtBackWithNoRefusal(t *testing.T) {
 
 	token = c.tokenOf(c.shards[1].Primary(), 101, 2)
 	for _, s := range c.shards {
-		s.exec("UPDATE freshet.shard SET format = 4")
+		s.exec(fmt.Sprint("UPDATE freshet.shard SET format = ", catalog.OldestFormat))
 	}
-	roll(cmp.Or(format4Release, binary(t)))
+	roll(c.program)
 	c.reads(c.resume(token).Get, "trips:101", tripRow(101, 2))
 	if refused := traffic.refusedReads.Load() - refusedBefore; refused > 0 {
 		t.Errorf("%d reads were refused, the last with: %v", refused, *traffic.lastRefusal.Load())
