@@ -105,6 +105,9 @@ func (f *Fake) put(key string, answer wire.Answer) {
 func (f *Fake) answer(get *wire.Get) wire.Answer {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if get.Mode == read.ShardOf {
+		return wire.Answer{ID: get.ID, Row: []byte("0")} // The fake's store has one shard.
+	}
 	answer, known := f.answers[string(get.Key)]
 	if !known {
 		answer.Status = read.Absent

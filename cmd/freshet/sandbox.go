@@ -32,6 +32,7 @@ func sandboxCommand() *cobra.Command {
 
 func sandboxUpCommand(dir *string) *cobra.Command {
 	opts := sandbox.Options{Local: runtime.GOOS == "linux"}
+	var schema, tables string
 	cmd := &cobra.Command{
 		Use:   "up",
 		Short: "Run PostgreSQL shards, etcd and cache nodes until interrupted",
@@ -39,6 +40,14 @@ func sandboxUpCommand(dir *string) *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if opts.Replicas < 0 || opts.OriginLimit < 1 {
 				return errors.New("--replicas must be at least 0, and --origin-limit at least 1")
+			}
+			cached := "the table " + sandbox.Table + fmt.Sprintf(". A row lives on shard id %% %d", opts.Shards)
+			if cmd.Flags().Changed("schema") {
+				app, err := sandbox.LoadApplication(schema, tables, opts.Shards)
+				if err != nil {
+					return err
+				}
+				opts.Application, cached = app, "the tables of "+tables
 			}
 			opts.Dir = *dir
 			opts.Replicas = cmp.Or(opts.Replicas, sandbox.NoReplicas)
@@ -50,7 +59,7 @@ func sandboxUpCommand(dir *string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			describeSandbox(cmd.OutOrStdout(), *dir, box.Info())
+			describeSandbox(cmd.OutOrStdout(), *dir, cached, box.Info())
 			<-cmd.Context().Done()
 			return box.Close()
 		},
@@ -58,6 +67,9 @@ func sandboxUpCommand(dir *string) *cobra.Command {
 	flags := cmd.Flags()
 	flags.IntVar(&opts.Shards, "shards", 2, "number of shards")
 	flags.IntVar(&opts.Nodes, "nodes", 3, "number of cache nodes")
+	flags.StringVar(&schema, "schema", "", "an SQL `FILE` that makes your own tables on each shard, in place of "+sandbox.Table)
+	flags.StringVar(&tables, "tables", "", "a YAML `FILE` with the tables to cache, and perhaps their routing, as in a node's file")
+	cmd.MarkFlagsRequiredTogether("schema", "tables")
 	flags.Var(&opts.Copies, "copies", "nodes that hold each key: a number, or all (default all)")
 	flags.IntVar(&opts.Zones, "zones", 1, "zones over which nodes and members are dealt, each with an etcd server")
 	flags.IntVar(&opts.PortBase, "port-base", 0, "client port of the first node (default 7400, or any if that is taken)")
@@ -71,8 +83,8 @@ func sandboxUpCommand(dir *string) *cobra.Command {
 	return cmd
 }
 
-func describeSandbox(out io.Writer, dir string, info sandbox.Info) {
-	fmt.Fprintf(out, "The sandbox is up, and caches the table %s. A row lives on shard id %% %d.\n\n", sandbox.Table, len(info.Shards))
+func describeSandbox(out io.Writer, dir, cached string, info sandbox.Info) {
+	fmt.Fprintf(out, "The sandbox is up, and caches %s.\n\n", cached)
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	for _, n := range info.Nodes {
 		fmt.Fprintf(table, "  %s\t%s\thttp://%s\n", n.Name, n.Addr, n.HTTP)

@@ -19,6 +19,8 @@ type frameState struct {
 	cluster *placement.Cluster
 	warned  bool
 	split   *[]keyspace.Shard
+	// wantsHoldings says that the client takes those in place of topologies.
+	wantsHoldings bool
 	// clock is the last reading that the client was sent.
 	clock clock.Instant
 	// table is that of the last get.
@@ -42,8 +44,8 @@ type typeSpan struct{ before, after *column.Type }
 // upgrade serves FRESHET version [password].
 func (s *connection) upgrade(args [][]byte) {
 	switch {
-	case string(args[1]) != wire.Version:
-		s.w.Error("NOPROTO this node speaks version " + wire.Version + " of the Go client's protocol")
+	case string(args[1]) != wire.Version && string(args[1]) != wire.HoldingsVersion:
+		s.w.Error("NOPROTO this node speaks versions " + wire.Version + " and " + wire.HoldingsVersion + " of the binary protocol")
 	case len(args) > 3 || len(s.queue.replies) > 0:
 		s.w.Error("ERR usage: FRESHET version [password], with no read outstanding")
 	case len(args) == 3 && !s.authenticate(args[2]):
@@ -51,7 +53,7 @@ func (s *connection) upgrade(args [][]byte) {
 		s.w.Error(noAuth)
 	default:
 		s.out.Buf = append(s.out.Buf, wire.Reply...)
-		s.frames = &frameState{described: map[string]typeSpan{}}
+		s.frames = &frameState{described: map[string]typeSpan{}, wantsHoldings: string(args[1]) == wire.HoldingsVersion}
 		s.announce()
 	}
 }
@@ -61,7 +63,7 @@ func (s *connection) announce() {
 	current, cluster := s.server.options.Topology(), s.server.options.Cluster()
 	if told := s.frames.told; current != told || cluster != s.frames.cluster {
 		if told == nil || current.Version != told.Version || cluster != s.frames.cluster {
-			s.out.Buf = wire.AppendTopology(s.out.Buf, wire.Topology{Self: s.server.self(), Nodes: current.Nodes, Cluster: *cluster, Copies: current.Plan.Now})
+			s.tellPlacement(current, *cluster)
 		}
 		s.frames.told, s.frames.cluster = current, cluster
 	}
@@ -69,6 +71,14 @@ func (s *connection) announce() {
 	if !s.frames.warned && (s.server.in(warning) || s.server.referral.begun.Load()) {
 		s.frames.warned = true
 		s.out.Buf = wire.AppendEmpty(s.out.Buf, wire.KindDrain)
+	}
+}
+
+func (s *connection) tellPlacement(m *placement.Map, cluster placement.Cluster) {
+	if s.frames.wantsHoldings {
+		s.out.Buf = wire.AppendHolding(s.out.Buf, wire.HoldingOf(s.server.self(), m, cluster))
+	} else {
+		s.out.Buf = wire.AppendTopology(s.out.Buf, wire.Topology{Self: s.server.self(), Nodes: m.Nodes, Cluster: cluster, Copies: m.Plan.Now})
 	}
 }
 
@@ -147,6 +157,10 @@ func (s *connection) tellClock() {
 
 func (s *connection) get(get *wire.Get) {
 	s.tellClock()
+	if get.Mode > cache.Strict {
+		s.out.Buf = wire.AppendAnswer(s.out.Buf, s.answerQuestion(get))
+		return
+	}
 	s.behalf = get.Behalf
 	table, _, _ := bytes.Cut(get.Key, []byte(":"))
 	if string(table) != s.frames.table {

@@ -39,8 +39,14 @@ func (s *connection) fcall(args [][]byte) {
 		} else {
 			s.join(rest)
 		}
+	case "shard_of":
+		if keyCount != "1" || len(rest) != 1 {
+			s.w.Error("ERR usage: FCALL_RO shard_of 1 key")
+		} else {
+			s.shardOfCommand(rest[0])
+		}
 	default:
-		s.w.Error("ERR Function not found: Freshet has get, get_strict, get_many, get_many_strict and join")
+		s.w.Error("ERR Function not found: Freshet has get, get_strict, get_many, get_many_strict, join and shard_of")
 	}
 }
 

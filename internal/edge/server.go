@@ -55,6 +55,8 @@ type Options struct {
 	LostKeepers func(now clock.Instant) bool
 	// Split, if set, returns the shards that have two primaries.
 	Split func(now clock.Instant) []keyspace.Shard
+	// ShardOf, if set, answers for the shard that owns a key.
+	ShardOf func(now clock.Instant, key string) cache.Answer
 	// AfterBatch, if set, is called after each batch of requests, so that what they made the
 	// cache send can leave together.
 	AfterBatch func()

@@ -20,6 +20,8 @@ import (
 const (
 	Command = "FRESHET"
 	Version = "1"
+	// HoldingsVersion is for clients that do not work out the placement themselves.
+	HoldingsVersion = "2"
 	// Reply accepts the upgrade.
 	Reply = "+OK read\r\n"
 )
@@ -62,6 +64,8 @@ const (
 	KindTypes
 	// KindSplit lists the shards that have two primaries. It is sent on each change, and until then there are none.
 	KindSplit
+	// KindHolding takes the place of KindTopology under HoldingsVersion.
+	KindHolding
 )
 
 const (

@@ -79,6 +79,8 @@ func (s *Sandbox) NodeServing(ctx context.Context, key string) (int, error) {
 func (s *Sandbox) awaitReads(ctx context.Context) error {
 	if s.opts.Nodes == 0 {
 		return nil
+	} else if s.opts.Application != nil {
+		return s.awaitTables(ctx)
 	}
 	deadline := time.Now().Add(readyPatience)
 	for i := 0; i < len(s.shards); {

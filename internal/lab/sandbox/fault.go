@@ -85,6 +85,8 @@ func (s *Sandbox) Check(f workload.Fault) error {
 		return fmt.Errorf("a zone has several members of a shard; use --zones %d", s.opts.Replicas+1)
 	case f.Zone < 0 || int(f.Zone) >= s.opts.Zones:
 		return fmt.Errorf("there is no zone %d; this sandbox has 0 to %d", f.Zone, s.opts.Zones-1)
+	case s.opts.Application != nil && needsOwnTables(f.Do):
+		return errors.New("it works on the sandbox's own tables; start one without --schema")
 	case promotes && s.opts.Replicas == 0:
 		return errors.New("this sandbox has no replica to promote")
 	}

@@ -18,7 +18,7 @@ const InfoFile = "sandbox.json"
 type Info struct {
 	Nodes  []NodeInfo  `json:"nodes"`
 	Shards []ShardInfo `json:"shards"`
-	// Buckets is how many there are. A row's bucket is its id modulo Buckets.
+	// Buckets is how many there are. A row's bucket is its id modulo Buckets. It is zero under an Application's own routing.
 	Buckets int `json:"buckets"`
 	// Moved maps each bucket that is not on its first shard, bucket modulo shards, to its owner.
 	Moved map[int]int `json:"moved"`
@@ -89,6 +89,9 @@ func (s *Sandbox) Info() Info {
 	info := Info{Nodes: []NodeInfo{}, Control: s.control}
 	s.mu.Unlock()
 	info.Buckets, info.Moved = len(s.gate.buckets), s.gate.moved()
+	if app := s.opts.Application; app != nil && !app.usualRouting {
+		info.Buckets = 0
+	}
 	for _, n := range s.allNodes() {
 		info.Nodes = append(info.Nodes, n.info())
 	}
@@ -101,7 +104,10 @@ func (s *Sandbox) Info() Info {
 
 // PrimaryFor returns the DSN of the primary that owns the row with the given id.
 func (i Info) PrimaryFor(id int64) (string, error) {
-	if i.Buckets > 0 && len(i.Shards) > 0 {
+	if i.Buckets == 0 {
+		return "", fmt.Errorf("the tables have their own routing; get the shard from freshet explain, and its URL from %s", InfoFile)
+	}
+	if len(i.Shards) > 0 {
 		b := bucketOf(id, i.Buckets)
 		owner, moved := i.Moved[b]
 		if !moved {

@@ -108,8 +108,7 @@ copies: {{.}}
 {{- end}}
 acks: {{.Options.Acks}}
 origin_limit: {{.Options.OriginLimit}}
-routing: {by: modulo, buckets: {{.Info.Buckets}}}
-{{.Options.Schema.YAML}}
+{{.Options.TableSettings}}
 shards:
 {{- range .Info.Shards}}
   - members:

@@ -37,6 +37,8 @@ type Options struct {
 	Dir    string
 	Shards int
 	Schema Schema
+	// Application, if set, takes the place of Schema.
+	Application *Application
 	// Nodes may be zero, for the store and its proxies alone. That store has no interlock.
 	Nodes int
 	// Zones is the number over which nodes and members are dealt. Each has an etcd server. Zero means one.

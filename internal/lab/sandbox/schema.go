@@ -38,6 +38,18 @@ type Schema struct {
 // SchemaOf returns the schema that a workload needs.
 func SchemaOf(w *workload.Workload) Schema { return Schema{w.Lookups} }
 
+// TableSettings are routing and tables of a node's file.
+func (o Options) TableSettings() string {
+	if o.Application != nil {
+		return o.Application.settings
+	}
+	return usualRouting(o.Shards) + "\n" + o.Schema.YAML()
+}
+
+func usualRouting(shards int) string {
+	return fmt.Sprintf("routing: {by: modulo, buckets: %d}", shards*BucketsPerShard)
+}
+
 // SQL makes the tables.
 func (s Schema) SQL() string {
 	if s.Lookups == nil {

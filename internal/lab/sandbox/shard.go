@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -88,13 +89,20 @@ func (sh *shard) start(ctx context.Context) (err error) {
 		Tables:  opts.Schema.Tables(),
 		Shards:  slices.Repeat([]config.Shard{{Acks: opts.Acks, Interlock: interlock, Members: members}}, opts.Shards),
 	}
-	for i := range spec.Tables {
-		spec.Tables[i].Interlock = interlock
+	if app := opts.Application; app != nil {
+		spec.Routing, spec.Tables = app.spec.Routing, slices.Clone(app.spec.Tables)
+		err = app.create(ctx, sh.primary().dsn)
+	} else {
+		err = sh.pg.Primary().Exec(ctx, opts.Schema.SQL()+"; "+createEvents)
 	}
-	for _, sql := range []string{opts.Schema.SQL(), createEvents, setup.SQL(spec, keyspace.Shard(sh.number), pgshard.TierRole)} {
-		if err := sh.pg.Primary().Exec(ctx, sql); err != nil {
-			return fmt.Errorf("set up shard %d: %w", sh.number, err)
-		}
+	for i := range spec.Tables {
+		spec.Tables[i].Interlock = cmp.Or(interlock, spec.Tables[i].Interlock)
+	}
+	if err == nil {
+		err = sh.pg.Primary().Exec(ctx, setup.SQL(spec, keyspace.Shard(sh.number), pgshard.TierRole))
+	}
+	if err != nil {
+		return fmt.Errorf("set up shard %d: %w", sh.number, err)
 	}
 	return sh.pg.CatchUp(ctx)
 }

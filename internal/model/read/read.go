@@ -11,6 +11,10 @@ const (
 	Session
 	// Strict reads are session reads that reflect every write acknowledged before they arrived.
 	Strict
+	// ShardOf reads no row. The answer has the number of the key's shard in its place, in decimal.
+	ShardOf
+	// Join reads no row and needs no key. The answer's token is a short one that covers the get's.
+	Join
 )
 
 // Status is how a read ended.
