@@ -74,10 +74,11 @@ func parseTableSettings(text []byte) (settings tableSettings, err error) {
 		return settings, yamlhint.Explain(text, err)
 	}
 	for _, root := range document.Content {
+		if root.Kind == yaml.MappingNode {
+			err = root.Decode(&settings)
+		}
 		if root.Kind == yaml.SequenceNode {
 			settings.Tables = *root
-		} else if root.Kind == yaml.MappingNode {
-			err = root.Decode(&settings)
 		}
 	}
 	if err == nil && settings.Tables.IsZero() {
@@ -88,7 +89,7 @@ func parseTableSettings(text []byte) (settings tableSettings, err error) {
 
 // withoutLines drops the line numbers of mistakes, which are those of our text and not of the user's.
 func withoutLines(err error) error {
-	if all, joined := err.(interface{ Unwrap() []error }); joined { //nolint:errorlint // config.Parse joins its mistakes, and does not wrap them.
+	if all, joined := err.(interface{ Unwrap() []error }); joined {
 		for _, each := range all.Unwrap() {
 			if mistake, ok := errors.AsType[*config.Mistake](each); ok {
 				mistake.Line = 0
@@ -99,13 +100,14 @@ func withoutLines(err error) error {
 }
 
 // create runs the schema with psql, so that a dump works, and an error names its line.
-func (a *Application) create(ctx context.Context, dsn string) error {
+func (a *Application) create(ctx context.Context, dsn string, shard, shards int) error {
 	install, err := pgbin.Find()
 	if err != nil {
 		return err
 	}
 	var complaints strings.Builder
-	psql := exec.CommandContext(ctx, filepath.Join(install.Dir, "psql"), "--no-psqlrc", "--set=ON_ERROR_STOP=1", "--file="+a.schemaPath, dsn)
+	psql := exec.CommandContext(ctx, filepath.Join(install.Dir, "psql"), "--no-psqlrc", "--set=ON_ERROR_STOP=1",
+		fmt.Sprint("--set=shard=", shard), fmt.Sprint("--set=shards=", shards), "--file="+a.schemaPath, dsn)
 	psql.Stderr = &complaints
 	if err := psql.Run(); err != nil {
 		return fmt.Errorf("the schema failed (%w): %s", err, strings.TrimSpace(complaints.String()))

@@ -81,8 +81,8 @@ func TestAnApplicationsMistakesAreNamed(t *testing.T) {
 		{events, "tables: [{name: events, keys: [name]}]", `tables.yaml: tables[0]: unknown key "keys"`},
 		{events + "\nCREATE TABEL x ();", "[events]", "schema.sql:4: ERROR:  syntax error"},
 		{events, "[evens]", "evens"},
-		{"CREATE TABLE events (at float8 PRIMARY KEY)", "[events]", "events"},
-		{events, "[events, {name: by_place, relation: events, key: [place]}]", "by_place"},
+		{"CREATE TABLE events (at float8 PRIMARY KEY)", "[events]", `key column "at" has type float8`},
+		{events, "[events, {name: by_place, relation: events, key: [place]}]", "CREATE UNIQUE INDEX"},
 	} {
 		t.Run(c.want, func(t *testing.T) {
 			t.Parallel()
@@ -96,7 +96,6 @@ func TestAnApplicationsMistakesAreNamed(t *testing.T) {
 					check(t, box.Close())
 				}
 			}
-			t.Log(err)
 			if err == nil || !strings.Contains(err.Error(), c.want) {
 				t.Errorf("got %v, want %q", err, c.want)
 			}

@@ -91,7 +91,7 @@ func (sh *shard) start(ctx context.Context) (err error) {
 	}
 	if app := opts.Application; app != nil {
 		spec.Routing, spec.Tables = app.spec.Routing, slices.Clone(app.spec.Tables)
-		err = app.create(ctx, sh.primary().dsn)
+		err = app.create(ctx, sh.primary().dsn, sh.number, opts.Shards)
 	} else {
 		err = sh.pg.Primary().Exec(ctx, opts.Schema.SQL()+"; "+createEvents)
 	}
