@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/freshet/freshet/internal/keeper/guard"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 func (s *script) spends() bool { return s.guard.State().Budget.Rate > 0 }
@@ -116,4 +118,32 @@ func TestAServerThatTheAddressHasLeftIsNotNamedWhenItIsSplitOff(t *testing.T) {
 	s.dialsReach = 0
 	s.pass(time.Second)
 	s.wantAdmitted(t, a)
+}
+
+func TestALoneMemberGivesNoProofWhileNoNewConnectionConfirmsItsAddress(t *testing.T) {
+	for cause, dial := range map[string]func(*script){
+		"password authentication failed": func(s *script) { s.tickUnreached(errors.New("password authentication failed")) },
+		"none has reached this server": func(s *script) {
+			delete(s.dials, a) // It hangs.
+			s.pass(10 * time.Millisecond)
+		},
+	} {
+		t.Run(cause, func(t *testing.T) {
+			s := newLone(t)
+			moved := s.now
+			for s.now.Sub(moved) < protocol.Bound {
+				dial(s)
+			}
+			if age := s.now.Sub(s.horizon); age < protocol.UsableAlone {
+				t.Errorf("the node would still serve, by a proof that is %v old", age)
+			}
+			if problem := s.report.Health.Problem; !strings.Contains(problem, "new connections fail") || !strings.Contains(problem, cause) {
+				t.Errorf("the node is told: %s", problem)
+			}
+			s.pass(time.Second)
+			if age := s.now.Sub(s.horizon); age >= protocol.UsableAlone {
+				t.Errorf("once new connections work, the proof is %v old", age)
+			}
+		})
+	}
 }

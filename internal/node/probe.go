@@ -119,7 +119,7 @@ func (r *runner) Redial(member int, sent clock.Instant) {
 			primary = booted
 		}
 		if wasBlind := requests.blind.Swap(err != nil); err != nil && !wasBlind && r.ctx.Err() == nil {
-			r.logger.Warn("a new connection failed, so a move of the member's address would go unnoticed", "member", target.Config().Name, "error", err)
+			r.logger.Warn("a new connection to a member failed", "member", target.Config().Name, "error", err)
 		}
 		r.do(func(now clock.Instant) { r.keeper.Redialed(now, member, sent, primary, err) })
 	})

@@ -62,7 +62,7 @@ func TestALoneAddressIsFollowedToAPromotedStandby(t *testing.T) {
 	})
 }
 
-func TestRedialsAreReportedWhileTheyFailAndTakeAReloadedPassword(t *testing.T) {
+func TestALoneMembersReadsAreRefusedWhileRedialsFailAndGoOnWithAReloadedPassword(t *testing.T) {
 	t.Parallel()
 	c := prepare(t, solo)
 	s := c.shards[0]
@@ -72,6 +72,7 @@ func TestRedialsAreReportedWhileTheyFailAndTakeAReloadedPassword(t *testing.T) {
 	c.settings = fmt.Sprintf("database: {password: {file: %s}}", c.writeFile("password", "old"))
 	c.start(1)
 	c.awaitFresh()
+	c.warm("trips:1")
 	reported := func(want bool) {
 		eventually(t, func() error {
 			status := c.command("status")
@@ -80,9 +81,15 @@ func TestRedialsAreReportedWhileTheyFailAndTakeAReloadedPassword(t *testing.T) {
 	}
 	s.exec("ALTER ROLE freshet PASSWORD 'new'")
 	reported(true)
+	// The server that refuses the node may be another, to which the address has moved.
+	eventually(t, func() error {
+		_, err := overRESP(c.nodes[0].addr)(t.Context(), "trips:1")
+		return complain(err != nil && strings.Contains(err.Error(), "password authentication failed"), "the read gave %v", err)
+	})
 	c.writeFile("password", "new")
 	c.reload()
 	reported(false)
+	c.follows("trips:1", tripRow(1, 0))
 }
 
 func TestWithoutTheInterlockAMemberThatIsPromotedWhileMarkedOutStopsTheProofs(t *testing.T) {

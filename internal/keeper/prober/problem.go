@@ -73,7 +73,7 @@ func (pr *Prober) ProofProblem(now clock.Instant) string {
 			return fmt.Sprintf("member %s: %v%s", member.Name, cmp.Or(pr.members[i].err, errNoAnswer), pr.remedy(i))
 		}
 	}
-	return cmp.Or(pr.ledger.Problem(), "too few members answer")
+	return cmp.Or(pr.ledger.Problem(), pr.addressProblem(now), "too few members answer")
 }
 
 const promotedWhileOut = "it is marked out and has been promoted, so it takes no writes; if it is the shard's one right primary, run freshet member in for it"

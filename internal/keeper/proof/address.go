@@ -1,6 +1,15 @@
 package proof
 
-import "github.com/freshet/freshet/internal/model/clock"
+import (
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/protocol"
+)
+
+// AddressHoldsUntil is the latest date that a lone member's proof may have. The address may have moved since
+// a new connection last confirmed it, and nodes allow for only so much of that.
+func (r *roster) AddressHoldsUntil() clock.Instant {
+	return r.members[0].addressAt.Add(protocol.Usable - protocol.UsableAlone)
+}
 
 // Address is what shows that a shard's only address stands for the server which answers this keeper.
 type Address struct {
@@ -19,8 +28,10 @@ func (l *Leadership) Address() (Address, bool) {
 	}
 	// A successor that takes writes unnamed is the same server, or was admitted by hand once the old one had stopped.
 	// Without the interlock it may be neither, so a read of the record then shows nothing.
-	if address.Named = l.record.namedAt; l.record.Seal != 0 {
+	address.Named = l.record.namedAt
+	if l.record.Seal != 0 {
 		address.Read = l.record.readAt
 	}
-	return address, m.leads(l.record.History) || m.Primary && !m.Interlock.Closed && m.History.Descends(l.record.History)
+	successorTakesWrites := m.Primary && !m.Interlock.Closed && m.History.Descends(l.record.History)
+	return address, m.leads(l.record.History) || successorTakesWrites
 }

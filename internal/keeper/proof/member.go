@@ -40,7 +40,7 @@ type Member struct {
 	// A connection that was made at dialed reached the primary that booted at reached.
 	dialed  clock.Instant
 	reached origin.ServerTime
-	// addressAt is when a new connection last gave no sign that the address has left this server.
+	// addressAt is when a new connection last showed that the address leads to no other primary: it reached this server, or a standby.
 	addressAt clock.Instant
 	// confirmedAt is when one last led to this very primary.
 	confirmedAt clock.Instant

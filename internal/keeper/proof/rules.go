@@ -8,7 +8,6 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/wal"
-	"github.com/freshet/freshet/internal/protocol"
 )
 
 func (l *Ledger) prove() {
@@ -128,8 +127,7 @@ func (l *Ledger) proveByAll() (Proof, string) {
 		return Proof{}, "not every member has answered since one was marked out"
 	}
 	if len(l.members) == 1 {
-		// Its address may have moved since the last dial. Nodes allow for this much of that.
-		at = min(at, l.members[0].addressAt.Add(protocol.Usable-protocol.UsableAlone))
+		at = min(at, l.AddressHoldsUntil())
 	}
 	return Proof{At: at, Through: through}, ""
 }

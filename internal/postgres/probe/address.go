@@ -6,6 +6,7 @@ import (
 
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/postgres/refusal"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
 
@@ -16,11 +17,16 @@ var ErrRedialUnderWay = errors.New("an earlier connection is still being made")
 // that answers a new connection, and its role.
 //
 // It prefers a WAL sender, since that is to be had even when applications have used up max_connections.
+// If those are used up, an ordinary connection will do.
 func Redial(ctx context.Context, target postgres.Target) (booted origin.ServerTime, primary bool, err error) {
 	spare := target.SpareSender()
 	if spare.TryAcquire(1) {
 		defer spare.Release(1)
-		return identify(ctx, target, postgres.ConnOptions{Purpose: postgres.Redial, Replication: true})
+		booted, primary, err = identify(ctx, target, postgres.ConnOptions{Purpose: postgres.Redial, Replication: true})
+		if refusal.Full(err) {
+			return identify(ctx, target, postgres.ConnOptions{Purpose: postgres.Redial})
+		}
+		return booted, primary, err
 	}
 	booted, primary, err = identify(ctx, target, postgres.ConnOptions{Purpose: postgres.Redial})
 	if err != nil {

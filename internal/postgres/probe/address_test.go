@@ -8,6 +8,8 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/postgres"
 )
 
@@ -62,4 +64,14 @@ func TestRedialsOfASlowServerTakeOneWALSender(t *testing.T) {
 	}
 	defer target.SpareSender().Release(1)
 	_ = begin(false)()
+}
+
+func TestARedialReachesAServerWhoseWALSendersAreUsedUp(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Settings: map[string]string{"max_wal_senders": "1"}})
+	sample := open(t, shard, shard.Primary()).take(none) // Its session has the only one.
+	booted, primary, err := Redial(t.Context(), shard.Target(shard.Primary()))
+	if err != nil || !primary || booted != sample.Booted {
+		t.Errorf("got %v, %t, %v, and want the primary that booted at %v", booted, primary, err, sample.Booted)
+	}
 }

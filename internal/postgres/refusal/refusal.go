@@ -27,3 +27,10 @@ func ShuttingDown(err error) bool {
 	failure, fromServer := errors.AsType[*pgconn.PgError](err)
 	return fromServer && failure.Code == cannotConnectNow
 }
+
+// Full reports whether a member turned a connection away because it has no room for another of that kind.
+func Full(err error) bool {
+	const tooManyConnections = "53300"
+	failure, fromServer := errors.AsType[*pgconn.PgError](err)
+	return fromServer && failure.Code == tooManyConnections
+}
