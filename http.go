@@ -46,7 +46,10 @@ func (c *Client) Middleware(next http.Handler) http.Handler { return c.middlewar
 // CookieMiddleware is Middleware for browsers: it also keeps the session in cookies, so pages need
 // no script. Put it only in front of handlers that read or write.
 //
-// Without Options.CookieDomain, a domain's other hosts read strictly for a few seconds on hearing of a new position. So does another origin's request that brings no cookies.
+// A browser's request reads strictly unless it brings a cookie that shows that the browser's main jar is in use. So a page
+// in another site's frame reads its own writes, and so does one whose browser refuses cookies. A user's arrival by a link
+// or an address over HTTPS is exempt. Without Options.CookieDomain, a domain's other hosts read strictly for a few seconds
+// on hearing of a new position.
 //
 // Requests may overlap. Their responses can then be held for up to 50 ms, so that they share a cookie.
 // A browser's token of over 1 KB is left out of the response's header, unless the request had that header too.

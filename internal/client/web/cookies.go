@@ -17,7 +17,8 @@ import (
 // A browser keeps the last cookie of each name that reaches it. So no name ever gets two sets of positions, and a response
 // removes only cookies whose positions it has seen. Piles keep those of overlapping responses few.
 const (
-	cookiePrefix = "freshet-"
+	// cookiePrefix begins the names of cookies that hold a token, and ownPrefix those of the middleware's others.
+	cookiePrefix, ownPrefix = "freshet-", "freshet_"
 	// browserCookie has a random name for the browser, and no position.
 	browserCookie = "freshet_browser"
 	// recentCookie has the part of a direct read, for the staleness bound and a second to spare.
@@ -36,24 +37,35 @@ const (
 	maxCookies = 400
 )
 
-// takeCookies adds a request's cookies to the session, and returns their values by name.
-func (s *Session) takeCookies(r *http.Request) map[string]string {
-	values := map[string]string{}
+// takeCookies adds the request's cookies to the session, which reads strictly if they may not be all.
+func (w *tokenWriter) takeCookies() {
+	r := w.request
+	w.cookies, w.jar, w.domains, w.news = map[string]string{}, jarUseOf(r), cookieDomains(r, w.cookieDomain), newsFromElsewhere(r)
 	for i, cookie := range r.Cookies() {
-		if strings.HasPrefix(cookie.Name, cookiePrefix) {
-			// A malformed token covers no write, and its cookie goes with the others.
-			if values[cookie.Name] = cookie.Value; i < maxCookies {
-				values[cookie.Name] = token.Unpack(cookie.Value, maxCookieBytes)
-			}
-			_ = s.Add(values[cookie.Name])
+		if !strings.HasPrefix(cookie.Name, cookiePrefix) {
+			continue
 		}
+		if i < maxCookies {
+			cookie.Value = token.Unpack(cookie.Value, maxCookieBytes)
+		}
+		name := strings.TrimSuffix(cookie.Name, partitionedSuffix)
+		w.cookies[name] = token.Merge(w.cookies[name], cookie.Value)
+		// A malformed token covers no write, and its cookie goes with the others.
+		_ = w.session.Add(cookie.Value)
 	}
-	return values
+	_, scripted := r.Header[TokenHeader]
+	switch {
+	case w.news != "":
+		w.session.readStrictly()
+	case w.jar == jarInDoubt && !scripted:
+		// The browser's next request is judged by itself, so this part counts as saved.
+		w.cookies[recentCookie] = w.session.readStrictly()
+	}
 }
 
 // keepsCookies reports whether a caller shows that it does, or is a browser.
 func keepsCookies(r *http.Request) bool {
-	return strings.Contains(r.Header.Get("Cookie"), cookiePrefix) || strings.HasPrefix(r.UserAgent(), "Mozilla/")
+	return strings.Contains(r.Header.Get("Cookie"), cookiePrefix) || namesBrowser(r)
 }
 
 func cookieName(text string) string {
@@ -71,6 +83,10 @@ func partText(part token.Part) string { return string(token.Append(nil, []token.
 // replaceCookies sets what the request's cookies lacked of a token, and removes those that it has done with.
 func (w *tokenWriter) replaceCookies(text string) {
 	parts, _ := token.Parse(nil, []byte(token.WithoutKeys(text))) // A session's own token is well formed.
+	if w.greets() {
+		w.setCookieIn(scope{}, jarCookie, "1", cookieLife)
+	}
+	widest := scope{domain: w.domains[len(w.domains)-1]}
 	w.offerDomain(text)
 	outdated := maps.Clone(w.cookies)
 	delete(outdated, recentCookie) // That one only expires, since a later response may have renewed it.
@@ -102,15 +118,20 @@ func (w *tokenWriter) replaceCookies(text string) {
 	}
 	var next batch
 	if w.news != "" {
-		w.setCookie(heardCookie, w.news, elsewhereLife)
+		for _, domain := range w.domains {
+			w.setCookieIn(scope{domain: domain}, heardCookie, w.news, elsewhereLife)
+		}
 	}
 	unsaved := except(positions, carried)
-	if (len(unsaved) > 0 || w.astray) && len(w.request.CookiesNamed(browserCookie)) == 0 {
-		w.setCookie(browserCookie, newBrowserName(), cookieLife)
-	}
 	if len(unsaved) > 0 {
+		if len(w.request.CookiesNamed(browserCookie)) == 0 {
+			w.setCookie(browserCookie, newBrowserName(), cookieLife)
+		}
 		if len(except(unsaved, w.brought())) > 0 {
 			w.tellOtherHosts()
+			if !slices.Contains(w.scopes(), widest) {
+				w.tell(widest, elsewherePrefix)
+			}
 		}
 		// A pile from before a loss was reported could bring that back.
 		next = piles.of(w.visit, strings.Join(reports, ",")).add(strings.Join(unsaved, ","), w.cookies)
@@ -137,11 +158,13 @@ func (w *tokenWriter) removeCookies(names []string) {
 	}
 	room = min(room, maxRemovalBytes)
 	for _, name := range names {
-		for _, domain := range slices.Compact([]string{"", w.cookieDomain}) {
-			cookie := w.newCookie(name)
-			cookie.Domain, cookie.MaxAge = domain, -1
-			http.SetCookie(w, cookie)
-			room -= len(cookie.String()) + setCookieBytes
+		for _, partitioned := range w.jarsOf(name) {
+			for _, domain := range slices.Compact([]string{"", w.cookieDomain}) {
+				cookie := w.newCookie(scope{domain, partitioned}, name)
+				cookie.MaxAge = -1
+				http.SetCookie(w, cookie)
+				room -= len(cookie.String()) + setCookieBytes
+			}
 		}
 		if room <= 0 {
 			return
@@ -193,30 +216,6 @@ func spare(cookies map[string]string, positions []string) (unsaved []string) {
 	}
 	// If two cookies have a position, an overlapping response may remove the one that this keeps.
 	return except(positions, except(kept, removed))
-}
-
-func (w *tokenWriter) setCookie(name, value string, life time.Duration) {
-	w.setCookieFor(w.domains, name, value, life)
-}
-
-func (w *tokenWriter) setCookieFor(domains []string, name, value string, life time.Duration) {
-	cookie := w.newCookie(name)
-	cookie.Value, cookie.MaxAge, cookie.HttpOnly = value, int(life.Seconds()), true
-	if cookie.SameSite = cmp.Or(cookie.SameSite, http.SameSiteLaxMode); len(value) > maxPlainBytes || len(w.session.Token()) > 2*maxPlainBytes {
-		cookie.Value = token.Pack(value)
-	}
-	for _, cookie.Domain = range domains {
-		http.SetCookie(w, cookie)
-	}
-}
-
-// newCookie also comes with another site's POST, as after a payment. Browsers allow that only over HTTPS.
-func (w *tokenWriter) newCookie(name string) *http.Cookie {
-	cookie := &http.Cookie{Name: name, Path: "/"}
-	if w.request.TLS != nil || strings.HasPrefix(w.request.Header.Get("X-Forwarded-Proto"), "https") {
-		cookie.Secure, cookie.SameSite = true, http.SameSiteNoneMode
-	}
-	return cookie
 }
 
 // onlySeen reports whether a response can rely on a cookie that another may remove. It cannot on a

@@ -1,10 +1,9 @@
 package web
 
 import (
+	"cmp"
 	"net/http"
-	"slices"
 	"strings"
-	"time"
 
 	"github.com/freshet/freshet/internal/model/token"
 )
@@ -20,34 +19,39 @@ const (
 
 // cookieDomains returns the domains for which a response sets each cookie. The empty one is the host's own.
 func cookieDomains(r *http.Request, domain string) []string {
+	within := func(host string) bool { return strings.HasSuffix("."+host, "."+domain) }
 	switch {
-	case domain == "", hasMark(r, domain, domainMark), strings.HasSuffix("."+ownHost(r), "."+domain):
+	case domain == "", hasCookie(r, markCookie(domain), domainMark), within(ownHost(r)), within(hostOfOwnPage(r)):
 		return []string{domain}
-	case hasMark(r, domain, hostMark):
+	case hasCookie(r, markCookie(domain), hostMark):
 		return []string{""}
 	}
 	return []string{"", domain}
 }
 
+// hostOfOwnPage returns the host that a browser has asked, if it says that a page of that host made the request.
+func hostOfOwnPage(r *http.Request) string {
+	if r.Header.Get("Sec-Fetch-Site") != "same-origin" {
+		return ""
+	}
+	return cmp.Or(hostIn(r.Header.Get("Origin")), hostIn(r.Header.Get("Referer")))
+}
+
 // markCookie has a name for each domain, since a browser's services may have several.
 func markCookie(domain string) string { return markPrefix + digest(domain) }
 
-func hasMark(r *http.Request, domain, mark string) bool {
-	return slices.ContainsFunc(r.CookiesNamed(markCookie(domain)), func(c *http.Cookie) bool { return c.Value == mark })
-}
-
-// offerDomain sets the marks, and leaves a long token to the domain. The host then gets only a cookie to read strictly by.
+// offerDomain sets the marks. Until they come back, it leaves a long token to the host, which always takes it.
 func (w *tokenWriter) offerDomain(text string) {
-	domain, host := w.cookieDomain, []string{""}
-	if domain == "" || text == "" || hasMark(w.request, domain, domainMark) {
+	domain, mark := w.cookieDomain, markCookie(w.cookieDomain)
+	needed := text != "" || w.greets()
+	if domain == "" || !needed || hasCookie(w.request, mark, domainMark) {
 		return
 	}
 	if len(w.domains) > 1 {
-		w.setCookieFor(host, markCookie(domain), hostMark, cookieLife)
+		w.setCookieIn(scope{partitioned: w.partitions()}, mark, hostMark, cookieLife)
 		if len(token.WithoutKeys(text)) > maxDoubledBytes {
-			w.domains = []string{domain}
-			w.setCookieFor(host, recentCookie, token.AfterDirectRead(text, time.Now()), recentLife)
+			w.domains = []string{""}
 		}
 	}
-	w.setCookieFor([]string{domain}, markCookie(domain), domainMark, cookieLife)
+	w.setCookieIn(scope{domain, w.partitions()}, mark, domainMark, cookieLife)
 }

@@ -2,19 +2,17 @@ package web_test
 
 import (
 	"crypto/rand"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 
 	"github.com/freshet/freshet"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/token"
 )
 
 // hiddenVisits returns the requests of a new browser, through a proxy that hides Host. Each gives the handler's token, and the size of the response's cookies.
-func hiddenVisits(t *testing.T) func(client *freshet.Client, host, gained string) (string, int) {
+func hiddenVisits(t *testing.T, edits ...func(*http.Request)) func(client *freshet.Client, host, gained string) (string, int) {
 	jar, agent := newJar(), rand.Text()
 	return func(client *freshet.Client, host, gained string) (got string, size int) {
 		request, response := httptest.NewRequest(http.MethodGet, "http://"+host+"/", nil), httptest.NewRecorder()
@@ -23,6 +21,9 @@ func hiddenVisits(t *testing.T) func(client *freshet.Client, host, gained string
 		}
 		request.Host = "127.0.0.1:8080"
 		request.Header.Set("User-Agent", agent)
+		for _, edit := range edits {
+			edit(request)
+		}
 		client.CookieMiddleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 			got = freshet.SessionFrom(r.Context()).Token()
 			check(t, freshet.SessionFrom(r.Context()).Add(gained))
@@ -50,8 +51,12 @@ func TestALongFirstTokenIsNotSetTwice(t *testing.T) {
 	if _, size := visit(client, "www.shop.test", long); size > 2*len(long) {
 		t.Errorf("a token of %d bytes took %d", len(long), size)
 	}
+	if got, _ := visit(client, "api.shop.test", ""); !asksForStrictReads(got) {
+		t.Errorf("at first the sibling has %q", got)
+	}
+	visit(client, "www.shop.test", "")
 	if got, _ := visit(client, "api.shop.test", ""); token.Without(got, (*token.Part).OfDirectRead) != long {
-		t.Errorf("the sibling has %q", got)
+		t.Errorf("after the writer's next response the sibling has %q", got)
 	}
 }
 
@@ -59,12 +64,22 @@ func TestALongFirstTokenIsKeptOutsideTheDomain(t *testing.T) {
 	client := connect(t, freshet.Options{CookieDomain: "shop.test"}, nil)
 	long, visit := positions(writtenLog, 0, 20, 8), hiddenVisits(t)
 	visit(client, "www.laden.test", long)
-	var broken error
-	if got, _ := visit(client, "www.laden.test", long); !strings.Contains(got, long) {
-		broken = fmt.Errorf("the browser has %q", got)
+	for response := range 2 {
+		if got, _ := visit(client, "www.laden.test", ""); !strings.Contains(got, long) {
+			t.Errorf("after response %d the browser has %q", response, got)
+		}
 	}
-	if got, _ := visit(client, "www.laden.test", ""); !strings.Contains(got, long) {
-		t.Errorf("after a second response the browser has %q", got)
+}
+
+func TestALongFirstTokenReachesTheDomainIfTheBrowserHasShownItsHost(t *testing.T) {
+	client, long := connect(t, freshet.Options{CookieDomain: "shop.test"}, nil), positions(writtenLog, 0, 20, 8)
+	byOrigin := hiddenVisits(t, withHeaders(http.MethodPost, ownFetch+"|Origin: http://www.shop.test"))
+	byMark := hiddenVisits(t, withHeaders(http.MethodGet, "Sec-Fetch-Site: none|Sec-Fetch-Dest: document"))
+	byMark(client, "www.shop.test", "")
+	for name, visit := range map[string]func(*freshet.Client, string, string) (string, int){"its origin": byOrigin, "an earlier visit": byMark} {
+		visit(client, "www.shop.test", long)
+		if got, _ := visit(client, "api.shop.test", ""); !strings.Contains(got, long) {
+			t.Errorf("with %s, the sibling has %q", name, got)
+		}
 	}
-	knownbug.Expect(t, "N703", broken)
 }

@@ -52,14 +52,3 @@ func TestCookieDomainLeavesNoHostWithoutItsSession(t *testing.T) {
 		}
 	}
 }
-
-func TestAScriptOfASiblingHostThatSendsNoCookiesReadsStrictly(t *testing.T) {
-	for cookie, strict := range map[string]bool{"": true, "login=ana": false} {
-		got := visitAt(t, newJar(), "api.shop.test", "", func(r *http.Request) {
-			r.Header = http.Header{"Origin": {"https://www.shop.test"}, "Sec-Fetch-Site": {"same-site"}, "Sec-Fetch-Mode": {"cors"}, "Cookie": {cookie}}
-		})
-		if asksForStrictReads(got) != strict {
-			t.Errorf("with the cookies %q it got %q", cookie, got)
-		}
-	}
-}

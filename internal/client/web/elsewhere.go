@@ -13,8 +13,7 @@ import (
 	"github.com/freshet/freshet/internal/model/token"
 )
 
-// A browser does not always bring its session: positions are for one host, and another site's request may come with no cookies.
-// Such a session reads strictly for a while, which needs no position.
+// Positions are for one host by default. The domain's other hosts hear only that there is a new one, and then read strictly for a while.
 const (
 	// elsewherePrefix begins the cookies that tell a domain's other hosts of a new position, by a new random value. They last as long as a replica may lag.
 	elsewherePrefix, elsewhereLife = "freshet_elsewhere", time.Hour
@@ -35,31 +34,22 @@ func newsFromElsewhere(r *http.Request) string {
 	}
 	slices.Sort(told)
 	news := digest(strings.Join(told, ","))
-	if heard, err := r.Cookie(heardCookie); len(told) == 0 || err == nil && heard.Value == news {
+	if len(told) == 0 || hasCookie(r, heardCookie, news) {
 		return ""
 	}
 	return news
 }
 
-// mayLackCookies reports whether a request is another origin's, with which a browser may have sent none.
-func mayLackCookies(r *http.Request) bool {
-	if _, scripted := r.Header[TokenHeader]; scripted || len(r.CookiesNamed(browserCookie)) > 0 {
-		return false
-	}
-	// A link that the user follows brings all cookies. Over plain HTTP only Origin says where another request is from.
-	if site := r.Header.Get("Sec-Fetch-Site"); site == "same-site" {
-		return r.Header.Get("Sec-Fetch-Mode") == "cors" && r.Header.Get("Cookie") == "" // By default a script sends none to another origin.
-	} else if site != "" {
-		return site == "cross-site" && (!isRead(r.Method) || r.Header.Get("Sec-Fetch-Dest") != "document")
-	}
-	origin := r.Header.Get("Origin")
-	return origin != "" && hostIn(origin) != ownHost(r)
+// readStrictly makes a session's next reads reflect whatever it may have written or seen, and returns the part that does so.
+func (s *Session) readStrictly() string {
+	s.Noting.Note(s.Tokens)
+	part := token.AfterDirectRead(s.Token(), time.Now())
+	_ = s.Add(part) // A session that is too long for it fails its reads.
+	return part
 }
 
-// readStrictly makes a session's next reads reflect whatever it may have written or seen.
-func (s *Session) readStrictly() {
-	s.Noting.Note(s.Tokens)
-	_ = s.Add(token.AfterDirectRead(s.Token(), time.Now())) // One that is too long for it fails its reads.
+func hasCookie(r *http.Request, name, value string) bool {
+	return slices.ContainsFunc(r.CookiesNamed(name), func(c *http.Cookie) bool { return c.Value == value })
 }
 
 // elsewhereCookie names a host's, so that the host can pass over its own. If nothing tells it from the others, none passes over it.
@@ -87,14 +77,18 @@ func (w *tokenWriter) tellOtherHosts() {
 	hosts := slices.DeleteFunc([]string{ownHost(w.request), hostIn(header.Get("Origin")), hostIn(header.Get("Referer"))}, func(host string) bool {
 		return !inDomain(host)
 	})
-	labels, value := strings.Split(cmp.Or(hosts...), "."), rand.Text()[:8]
+	labels := strings.Split(cmp.Or(hosts...), ".")
 	for count := 2; count <= min(len(labels), mostLabels); count++ {
-		cookie := w.newCookie(elsewhereCookie(w.request))
-		cookie.Domain, cookie.MaxAge, cookie.HttpOnly = strings.Join(labels[len(labels)-count:], "."), int(elsewhereLife.Seconds()), true
-		if cookie.Value = value; cookie.Valid() == nil {
-			http.SetCookie(w, cookie)
+		domain := strings.Join(labels[len(labels)-count:], ".")
+		if (&http.Cookie{Name: elsewherePrefix, Domain: domain}).Valid() == nil {
+			w.tell(scope{domain: domain}, elsewhereCookie(w.request))
 		}
 	}
+}
+
+// tell makes the next request of each host in a scope read strictly, except that of a host whose cookie it names.
+func (w *tokenWriter) tell(in scope, name string) {
+	w.setCookieIn(in, name, rand.Text()[:8], elsewhereLife)
 }
 
 func ownHost(r *http.Request) string {

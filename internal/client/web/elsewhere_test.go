@@ -49,6 +49,7 @@ func TestADomainsOtherHostsReadStrictlyAfterAWriteAndGetNoPosition(t *testing.T)
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			jar := newJar()
+			visitAt(t, jar, "other.co.uk", "", proxy) // A page's first request is strict wherever it goes.
 			for lsn := range 2 {
 				visitAt(t, jar, "api.eu.shop.co.uk", positions(writtenLog, 0, 1, 8*lsn), proxy)
 				for host, want := range map[string]bool{"www.shop.co.uk": true, "shop.co.uk": true, "other.co.uk": false} {
@@ -66,29 +67,6 @@ func TestADomainsOtherHostsReadStrictlyAfterAWriteAndGetNoPosition(t *testing.T)
 				}
 			}
 		})
-	}
-}
-
-func TestAnotherSitesRequestWithNoCookiesReadsStrictly(t *testing.T) {
-	for _, c := range []struct {
-		method, origin, site, destination string
-		strict                            bool
-	}{
-		{http.MethodPost, "http://pay.test", "", "", true},
-		{http.MethodPost, "null", "", "", true},
-		{http.MethodPost, "https://pay.test", "cross-site", "document", true},
-		{http.MethodGet, "", "cross-site", "iframe", true},
-		{http.MethodGet, "", "cross-site", "document", false},
-		{http.MethodPost, "https://www.shop.test", "same-site", "empty", false},
-		{http.MethodPost, "http://shop.test", "", "", false},
-		{http.MethodGet, "", "", "", false},
-	} {
-		got := visitAt(t, newJar(), "shop.test", "", func(r *http.Request) {
-			r.Method, r.Header = c.method, http.Header{"Origin": {c.origin}, "Sec-Fetch-Site": {c.site}, "Sec-Fetch-Dest": {c.destination}}
-		})
-		if asksForStrictReads(got) != c.strict {
-			t.Errorf("%+v got %q", c, got)
-		}
 	}
 }
 

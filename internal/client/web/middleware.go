@@ -34,12 +34,9 @@ func (m Middleware) Serve(w http.ResponseWriter, r *http.Request, session *Sessi
 	}
 	stamped := &tokenWriter{ResponseWriter: w, request: r, session: session, replaces: received, setsCookies: m.SetsCookies, cookieDomain: m.CookieDomain, began: time.Now()}
 	if m.SetsCookies {
-		stamped.cookies, stamped.visit = session.takeCookies(r), piles.begin(r)
-		stamped.domains = cookieDomains(r, m.CookieDomain)
+		stamped.takeCookies()
+		stamped.visit = piles.begin(r)
 		defer piles.end(stamped.visit)
-		if stamped.astray, stamped.news = mayLackCookies(r), newsFromElsewhere(r); stamped.astray || stamped.news != "" {
-			session.readStrictly()
-		}
 	}
 	// The caller may have joined the report of a loss with a response that still had the lost part.
 	session.Tokens.Return(token.Sent{}, "")
@@ -59,19 +56,20 @@ type tokenWriter struct {
 	request *http.Request
 	session *Session
 	// replaces is the token that the caller sent, and received the one that the handler got.
-	replaces string
-	received carried
-	// cookies are those that the request had.
-	cookies              map[string]string
-	visit                *visit
+	replaces             string
+	received             carried
 	setsCookies, stamped bool
-	cookieDomain         string
-	// domains are those of the response's cookies.
-	domains []string
-	// astray says that it may have lacked some, and news is what other hosts have set.
-	news   string
-	astray bool
-	began  time.Time
+	began                time.Time
+
+	// cookies has the tokens in the request's cookies, by their names without partitionedSuffix.
+	cookies map[string]string
+	visit   *visit
+	jar     jarUse
+	// cookieDomain is the option, and domains are those of the response's cookies.
+	cookieDomain string
+	domains      []string
+	// news is what other hosts have set.
+	news string
 	// lost names what the handler has been told of.
 	lost []string
 }

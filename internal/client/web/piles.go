@@ -72,7 +72,7 @@ func browserOf(r *http.Request) (name string, sure bool) {
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
 	client, _, _ := strings.Cut(r.Header.Get("X-Forwarded-For"), ",") // The proxies may differ from request to request.
 	others := slices.DeleteFunc(r.Cookies(), func(c *http.Cookie) bool {
-		return c.Name == browserCookie || c.Name == heardCookie || strings.HasPrefix(c.Name, markPrefix) || strings.HasPrefix(c.Name, cookiePrefix) || strings.HasPrefix(c.Name, elsewherePrefix)
+		return strings.HasPrefix(c.Name, cookiePrefix) || strings.HasPrefix(c.Name, ownPrefix)
 	})
 	return fmt.Sprintf("%q %q %q %q %q", r.Host, r.UserAgent(), cmp.Or(client, host), r.Header.Values("Authorization"), others), false
 }

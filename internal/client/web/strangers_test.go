@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -164,7 +165,7 @@ func TestAFirstVisitorsManyNamesDoNotLockItOut(t *testing.T) {
 	})
 }
 
-// The other host reads strictly, but without the position it cannot report a loss.
+// A sibling host reads strictly, but without the position it cannot report a loss.
 func TestAWriteAtOneHostIsKnownAtAnotherWithNoOption(t *testing.T) {
 	b, want := newBrowser(""), positions(writtenLog, 0, 1, 1)
 	request := b.request()
@@ -173,7 +174,18 @@ func TestAWriteAtOneHostIsKnownAtAnotherWithNoOption(t *testing.T) {
 	if b.SetCookies(request.URL, gaining(t, request, want).Result().Cookies()); b.token() != want {
 		missed = fmt.Errorf("the other host gets %q", b.token())
 	}
-	knownbug.Expect(t, "N504", missed)
+	knownbug.Assumed(t, "N504", missed)
+}
+
+func TestAWriteAtOneDomainIsKnownAtAnother(t *testing.T) {
+	jar, page := newJar(), withHeaders(http.MethodGet, ownFetch)
+	visitAt(t, jar, "laden.test", "", page)
+	visitAt(t, jar, "shop.test", positions(writtenLog, 0, 1, 1), page)
+	var missed error
+	if visitAt(t, jar, "laden.test", "", page) == "" {
+		missed = errors.New("the other domain gets no token")
+	}
+	knownbug.Assumed(t, "N504", missed)
 }
 
 func TestALossIsReportedOnceThoughAProxyDropsThatResponse(t *testing.T) {
