@@ -23,9 +23,11 @@ export function newSession() {
     const replaces = response.headers.get("Freshet-Token-Replaces");
     const own = replaces === digest(token);
     const cached = !own && Boolean(replaces) && replaces !== digest("") && /^(GET|HEAD)$/i.test(options.method ?? "GET");
-    if (own || replaces === "") sent.forEach((entry) => held.delete(entry));
-    // A long token comes as what it adds to ours, which no overlapping response may then replace. A proxy may drop that empty header.
-    if (replaces === "" && token) held.add({ parts: token.split(",") });
+    // A long token comes as what it adds to ours, which no overlapping response may then replace. An empty digest says so.
+    // A proxy may drop that header. If it matters, the token has a part of shard 65535, which asks for strict reads.
+    const shortened = replaces === null ? /(^|[, ])f1\.65535\./.test(response.headers.get("Freshet-Token")) : replaces === "";
+    if (own || shortened) sent.forEach((entry) => held.delete(entry));
+    if (shortened && token) held.add({ parts: token.split(",") });
     take(response.headers, own || !replaces, cached);
     return response;
   }

@@ -75,7 +75,7 @@ func (s *Session) merge(request carried, method string, response http.Header) er
 		s.Tokens.Return(request.sent, next)
 		return nil
 	}
-	if slices.Equal(response[replacesHeader], []string{""}) {
+	if isShortened(response) {
 		// It has only its additions, and still relies on the request's parts.
 		s.Tokens.Return(token.Sent{}, token.Merge(normalize(request.header), next))
 		return nil
@@ -87,6 +87,16 @@ func (s *Session) merge(request carried, method string, response http.Header) er
 		return s.Add(token.Opened(token.Without(next, func(part *token.Part) bool { return part.IsNote() || token.Merge(held, partText(*part)) == held })))
 	}
 	return s.addStrangers(response)
+}
+
+// isShortened reports whether a response has only what it adds to its request's token. An empty replacesHeader says so, which
+// a proxy may drop. That matters only if the response had no room to repeat what it relies on, and it then asks for strict reads.
+func isShortened(response http.Header) bool {
+	if replaces, present := response[replacesHeader]; present {
+		return slices.Equal(replaces, []string{""})
+	}
+	parts, _ := token.Parse(nil, []byte(headerToken(response))) // A malformed token asks for nothing.
+	return slices.ContainsFunc(parts, func(part token.Part) bool { return part.OfDirectRead() })
 }
 
 func isRead(method string) bool {

@@ -81,10 +81,15 @@ func TestAShortenedResponseRepeatsWhatAnOverlappingOneMayLower(t *testing.T) {
 }
 
 func TestACallerKeepsWhatAShortenedResponseHadNoRoomToRepeat(t *testing.T) {
+	t.Run("directly", func(t *testing.T) { overlapAShortenedResponse(t, func(next http.Handler) http.Handler { return next }) })
+	t.Run("behind a proxy that drops empty headers", func(t *testing.T) { overlapAShortenedResponse(t, behindNginx) })
+}
+
+func overlapAShortenedResponse(t *testing.T, proxy func(http.Handler) http.Handler) {
 	lowered := positions(writtenLog, 0, 1, 8)
 	service := func() http.Handler {
 		began, reading, ended := make(chan struct{}), make(chan struct{}), make(chan struct{})
-		return new(freshet.Client).Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		return proxy(new(freshet.Client).Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			switch session := token.InsidesFrom(r.Context()).Session; r.URL.Path {
 			case "/write":
 				check(t, session.Add(writesOf48))
@@ -101,7 +106,7 @@ func TestACallerKeepsWhatAShortenedResponseHadNoRoomToRepeat(t *testing.T) {
 				close(ended)
 			}
 			echo(w, r)
-		}))
+		})))
 	}
 	session := new(freshet.Session)
 	fetch := fetchWith(t, &http.Client{Transport: &freshet.Transport{Session: session}}, serve(t, service()))
@@ -118,13 +123,15 @@ func TestACallerKeepsWhatAShortenedResponseHadNoRoomToRepeat(t *testing.T) {
 	}
 }
 
-func TestAShortenedResponseRepeatsTheWritesOf48Shards(t *testing.T) {
-	request, response := httptest.NewRequest(http.MethodPost, "/", nil), httptest.NewRecorder()
-	request.Header.Set(freshet.TokenHeader, writesOf48)
-	new(freshet.Client).Middleware(adding(t, readsOf48)).ServeHTTP(response, request)
-	var broken error
-	if got := response.Header().Get(freshet.TokenHeader); token.Merge(got, writesOf48) != got {
-		broken = fmt.Errorf("a caller that only adds these %d bytes can lose the writes to an overlapping response", len(got))
+// A caller that only adds this response can lose the writes to an overlapping one.
+func TestAShortenedResponseWithNoRoomToRepeatAsksForStrictReads(t *testing.T) {
+	for _, gained := range []string{readsOf48, positions(seenLog, 0, 1, 8)} {
+		request, response := httptest.NewRequest(http.MethodPost, "/", nil), httptest.NewRecorder()
+		written := strings.ReplaceAll(positions(writtenLog, 0, 64, 16), ".100001.", ".12345600000000100001.")
+		request.Header.Set(freshet.TokenHeader, written)
+		behindNginx(new(freshet.Client).Middleware(adding(t, gained))).ServeHTTP(response, request)
+		if got := response.Header().Get(freshet.TokenHeader); !asksForStrictReads(got) || !strings.Contains(got, gained) {
+			t.Errorf("the response has %.100q", got)
+		}
 	}
-	knownbug.Expect(t, "shortened-response", broken)
 }

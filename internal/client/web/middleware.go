@@ -127,15 +127,18 @@ func (w *tokenWriter) stamp() {
 }
 
 // additions returns what a long token adds to the request's, if a proxy takes that and then the next request, which has both.
-// An overlapping response may lower some of the request's parts. Those are repeated if there is room, since not every caller holds them anew.
+//
+// An overlapping response may lower some of the request's parts, so a caller must hold those anew. For a caller that does not,
+// the response repeats them. If they do not fit, it asks for strict reads, which reflect whatever those parts covered.
 func additions(request, response string) (added string, fits bool) {
 	if len(response) <= maxResponseBytes {
 		return "", false
 	}
 	parts, had := strings.Split(response, ","), strings.Split(normalize(request), ",")
 	reliable := slices.DeleteFunc(slices.Clone(had), func(part string) bool { return !onlySeen(part) })
-	if added = strings.Join(except(parts, reliable), ","); len(added) > maxResponseBytes {
-		added = strings.Join(except(parts, had), ",")
+	added = strings.Join(except(parts, reliable), ",")
+	if onlyNew := strings.Join(except(parts, had), ","); len(added) > maxResponseBytes && onlyNew != added {
+		added = token.Merge(onlyNew, token.AfterDirectRead(response, time.Now()))
 	}
 	return added, len(added) < len(response) && len(token.Merge(normalize(request), added)) <= maxRequestBytes
 }
