@@ -118,9 +118,9 @@ func framedSites(t *testing.T, sightings chan<- sighting) http.Handler {
 
 // openInChromium shows a page to a new browser, which reaches no server but the test's. The channel has its output if it ends.
 func openInChromium(t *testing.T, page, server, preferences string) <-chan string {
-	program, err := exec.LookPath(cmp.Or(os.Getenv("CHROMIUM"), "chromium"))
+	program, err := exec.LookPath(cmp.Or(os.Getenv("FRESHET_BROWSER"), "chromium"))
 	if err != nil && os.Getenv("FRESHET_TEST_ALL") == "" {
-		t.Skip("needs Chromium")
+		t.Skip("needs chromium on PATH, or FRESHET_BROWSER")
 	}
 	check(t, err)
 	// Its helper processes may write here for a moment after it has ended, which would fail t.TempDir.
