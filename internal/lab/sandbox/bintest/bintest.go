@@ -48,7 +48,8 @@ func (b *Binary) build() (err error) {
 	}
 	race := b.Race && RaceDetector()
 	if race {
-		if err := os.Setenv("GORACE", "log_path="+filepath.Join(b.dir, "race")); err != nil {
+		// By default the detector holds up each exit for a second, even that of a command that only prints.
+		if err := os.Setenv("GORACE", "atexit_sleep_ms=0 log_path="+filepath.Join(b.dir, "race")); err != nil {
 			return err
 		}
 	}

@@ -39,14 +39,12 @@ host all,replication all all trust
 `
 
 // initialize creates the data directory of a new primary.
-func (m *Member) initialize(ctx context.Context) error {
-	passwordFile := m.DataDir + ".password"
-	if err := m.writeFile(passwordFile, m.shard.opts.Password); err != nil {
-		return err
+func (m *Member) initialize(ctx context.Context) (err error) {
+	if template := m.shard.opts.Template; template != nil {
+		err = template.copyTo(ctx, m.DataDir)
+	} else {
+		err = m.initdb(ctx)
 	}
-	// Stretching a random password gains nothing, and would slow every connection.
-	err := m.run(ctx, "initdb", "-D", m.DataDir, "-U", superuser, "--pwfile", passwordFile, "--auth=trust",
-		"--encoding=UTF8", "--locale=C", "--no-sync", "--no-instructions", "-c", "scram_iterations=16")
 	if err != nil {
 		return err
 	}
@@ -55,6 +53,16 @@ func (m *Member) initialize(ctx context.Context) error {
 		rules = "host replication " + TierRole + " all reject" + rules
 	}
 	return m.writeFile(filepath.Join(m.DataDir, "pg_hba.conf"), rules)
+}
+
+func (m *Member) initdb(ctx context.Context) error {
+	passwordFile := m.DataDir + ".password"
+	if err := m.writeFile(passwordFile, m.shard.opts.Password); err != nil {
+		return err
+	}
+	// Stretching a random password gains nothing, and would slow every connection.
+	return m.run(ctx, "initdb", "-D", m.DataDir, "-U", superuser, "--pwfile", passwordFile, "--auth=trust",
+		"--encoding=UTF8", "--locale=C", "--no-sync", "--no-instructions", "-c", "scram_iterations=16")
 }
 
 // reconfigure changes the member's state, and has a running server reload the settings that

@@ -42,6 +42,9 @@ type Options struct {
 	Host string
 	// Password is the superuser's. It defaults to a random one.
 	Password string
+	// Template, if set, is copied in place of running initdb. The shard then has the template's
+	// password, and without a Dir keeps its data beside the template.
+	Template *Template
 	// Settings override those of every member's postgresql.conf.
 	Settings map[string]string
 	// NoScouts refuses TierRole physical replication, as managed services do.
@@ -73,6 +76,9 @@ func Start(ctx context.Context, opts Options) (*Shard, error) {
 	}
 	opts.Host = cmp.Or(opts.Host, "127.0.0.1")
 	opts.Password = cmp.Or(opts.Password, rand.Text())
+	if opts.Template != nil {
+		opts.Password = opts.Template.password()
+	}
 	s := &Shard{opts: opts, install: install}
 	if err = s.layOut(); err == nil {
 		err = s.boot(ctx)
@@ -84,26 +90,31 @@ func Start(ctx context.Context, opts Options) (*Shard, error) {
 	return s, nil
 }
 
-func (s *Shard) layOut() error {
-	parent := os.TempDir()
+// makeDataDir makes the directory that removeData removes: under parent if PostgreSQL's user can reach that.
+func (s *Shard) makeDataDir(parent, pattern string) (dir string, err error) {
+	if parent == "" || !s.install.CanEnter(parent) {
+		parent = os.TempDir()
+		if !s.install.CanEnter(parent) {
+			parent = "/tmp" // root's TMPDIR may be private too
+		}
+	}
+	if dir, s.removeData, err = proc.TempDir(parent, pattern); err != nil {
+		return "", err
+	}
+	return dir, s.install.Own(dir)
+}
+
+func (s *Shard) layOut() (err error) {
+	var parent string
 	if s.opts.Dir != "" {
-		dir, err := filepath.Abs(s.opts.Dir)
-		if err != nil {
+		if parent, err = filepath.Abs(s.opts.Dir); err != nil {
 			return err
 		}
-		if s.install.CanEnter(dir) {
-			parent = dir
-		}
+	} else if s.opts.Template != nil {
+		parent = s.opts.Template.parent()
 	}
-	if !s.install.CanEnter(parent) {
-		parent = "/tmp" // root's TMPDIR may be private too
-	}
-	data, remove, err := proc.TempDir(parent, fmt.Sprintf("freshet-shard%d-", s.opts.Number))
+	data, err := s.makeDataDir(parent, fmt.Sprintf("freshet-shard%d-", s.opts.Number))
 	if err != nil {
-		return err
-	}
-	s.removeData = remove
-	if err := s.install.Own(data); err != nil {
 		return err
 	}
 

@@ -27,6 +27,12 @@ func Start(t testing.TB, opts Options) *pgshard.Shard {
 // StartWithAutovacuum is for a test of whole nodes. Without PostgreSQL the test fails, since a skip would look like a pass.
 func StartWithAutovacuum(t testing.TB, opts Options) *pgshard.Shard {
 	t.Helper()
+	if opts.Password == "" {
+		var err error
+		if opts.Template, err = template(); err != nil {
+			t.Fatal(err)
+		}
+	}
 	shard, err := pgshard.Start(t.Context(), opts)
 	if err != nil {
 		t.Fatal(err)
