@@ -7,11 +7,16 @@ COMPILE  = CGO_ENABLED=0 $(GO) build -trimpath -ldflags '-X github.com/freshet/f
 
 # Some programs are modules of their own, to keep their dependencies out of the library's.
 MODULES = . baseline test/audit test/chart test/clients
+# Each client in another language has a program that installs its dependencies, lints it and tests it. `check lint` only lints.
+CLIENT_CHECKS = $(wildcard clients/*/check)
+OLDER_POSTGRES = 16 17
 
 LINT_VERSION = v2.16.0
 GOLANGCI_LINT ?= $(shell command -v golangci-lint || echo $(GO) run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION))
 
-.PHONY: build binary postgres test test-quick test-releases test-chart test-clients test-baseline compare audit demo lint dist clean
+.PHONY: build binary postgres compiled tools compare audit demo lint dist clean $(CLIENT_CHECKS)
+.PHONY: test test-all test-rest test-quick test-servers test-packages test-e2e test-simulator test-simulator-race test-flaws
+.PHONY: test-surroundings test-timed test-releases test-chart test-clients test-baseline
 
 # Builds bin/freshet. Only the sandbox needs PostgreSQL, so the lack of one is no failure here.
 build: binary
@@ -24,41 +29,105 @@ binary:
 postgres: binary
 	@scripts/get-postgres bin/freshet
 
-# Many tests have servers of their own, so together the packages run about one test for each core.
-PACKAGES_AT_ONCE ?= $(shell n=$$(nproc); echo $$((n < 3 ? n : 3)))
-TESTS_AT_ONCE ?= $(shell n=$$(nproc); echo $$((n < 6 ? 2 : n / 3)))
-# An end-to-end test runs up to a dozen processes.
-CLUSTERS_AT_ONCE ?= $(shell n=$$(nproc); echo $$((n < 4 ? 2 : n / 2)))
+CORES := $(shell nproc 2>/dev/null || echo 2)
+# Many tests have servers of their own. These limits leave some cores idle, since a stalled server fails its test.
+PACKAGES_AT_ONCE ?= $(shell echo $$(($(CORES) < 10 ? 2 : $(CORES) / 5)))
+TESTS_AT_ONCE ?= $(PACKAGES_AT_ONCE)
+# An end-to-end test runs up to a dozen processes, which under the race detector use about one core.
+CLUSTERS_AT_ONCE ?= $(shell echo $$(($(CORES) < 4 ? 2 : $(CORES) * $(if $(RACE),2,3) / 4)))
+JOBS_AT_ONCE ?= $(shell echo $$(($(CORES) < 16 ? 1 : $(CORES) / 4)))
 
-# TESTFLAGS=-race adds the race detector, under which the simulator tries a twentieth of its seeds, so it then runs twice.
-# The simulator and the last two packages fill the machine, or need it to keep time, so they take turns.
-test: postgres
-	$(GO) test -p $(PACKAGES_AT_ONCE) -parallel $(TESTS_AT_ONCE) -timeout 60m $(TESTFLAGS) $$($(GO) list ./... | grep -Ev '/(lab/sim|lab/bench|test/e2e)$$')
+# Both run every target that they are given, and fail if any does. Side by side, a command's output is printed when it ends.
+AGAIN = $(MAKE) --no-print-directory --old-file=postgres
+side-by-side = $(AGAIN) --keep-going --jobs=$(JOBS_AT_ONCE) --output-sync=line $(1)
+in-turn = failed=0; for target in $(1); do $(AGAIN) $$target || failed=1; done; exit $$failed
+
+# TESTFLAGS=-race adds the race detector.
+RACE = $(filter -race,$(TESTFLAGS))
+# Linux shares the cores between sessions, and each PostgreSQL backend is one. A test's process runs etcd and the
+# proxies, so in CI it gets a session too. Elsewhere it stays where Ctrl-C reaches it.
+GO_TEST = $(GO) test -timeout 60m $(if $(CI),-exec 'setsid --wait')
+# The simulator fills every core, but its clock is virtual. So it gets only the time that real servers leave.
+SIMULATE = $(if $(shell command -v chrt),chrt --idle 0,nice -n 19) $(GO) test -timeout 120m
+# A test with such a name asserts speed, as all of lab/bench's do. Only test-timed runs them.
+TIMED = ^TestTimed
+
+# Checks safety and counts, in under ten minutes on 32 cores.
+test: compiled
+	+@$(call side-by-side,test-servers test-simulator test-flaws)
+
+test-all: postgres
+	+@$(call in-turn,test test-rest)
+
+# What test-all adds to test.
+test-rest: compiled tools
+	+@$(call in-turn,test-surroundings test-timed)
+
+# Fills Go's cache with what the tests will build, so that no compiler takes the cores from a running server.
+compiled: postgres
+	$(GO) list -export -deps -test $(RACE) ./... >/dev/null
+	$(GO) list -export -deps ./cmd/freshet >/dev/null
+	$(GO) list -export -deps -trimpath ./cmd/freshet >/dev/null
+
+# Installs what test-rest needs, in turn, since the installers share a cache. Needs npm, and micromamba, mamba or conda.
+tools: postgres
+	for release in $(OLDER_POSTGRES); do scripts/with-postgres $$release true || exit; done
+	scripts/with-helm true
+	test/clients/run -run '^$$'
+
+# Each of these two takes most of the cores.
+test-servers: postgres
+	+@$(call in-turn,test-packages test-e2e)
+
+# The slowest packages come first.
+test-packages: postgres
+	$(GO_TEST) -p $(PACKAGES_AT_ONCE) -parallel $(TESTS_AT_ONCE) -skip '$(TIMED)' $(TESTFLAGS) \
+		$$($(GO) list . ./internal/postgres/setup ./internal/cluster ./internal/lab/sandbox ./... | grep -Ev '/(lab/sim|lab/bench|test/e2e)$$')
 	$(GO) test -C test/audit $(TESTFLAGS) ./...
-	$(GO) test -timeout 60m $(TESTFLAGS) ./internal/lab/sim
-ifneq ($(filter -race,$(TESTFLAGS)),)
-	$(GO) test -timeout 60m $(filter-out -race,$(TESTFLAGS)) ./internal/lab/sim
-endif
-	$(GO) test -p 1 -parallel $(CLUSTERS_AT_ONCE) -timeout 60m $(TESTFLAGS) ./internal/lab/bench ./test/e2e
-	$(GO) test -timeout 60m -tags freshet_flaws ./internal/lab/sim -run 'Without|Flaw'
+
+test-e2e: postgres
+	$(GO_TEST) -parallel $(CLUSTERS_AT_ONCE) -skip '$(TIMED)' $(TESTFLAGS) ./test/e2e
+
+test-simulator:
+	$(SIMULATE) $(filter-out -race,$(TESTFLAGS)) ./internal/lab/sim
+
+# Under the race detector the simulator tries a twentieth of its seeds.
+test-simulator-race:
+	$(SIMULATE) -race $(filter-out -race,$(TESTFLAGS)) ./internal/lab/sim
+
+# Shows that the simulator catches the absence of each rule.
+test-flaws:
+	$(SIMULATE) -tags freshet_flaws -run 'Without|Flaw' ./internal/lab/sim
+
+test-surroundings: postgres
+	+@$(call side-by-side,test-clients $(CLIENT_CHECKS) test-releases test-chart $(if $(RACE),test-simulator-race))
+
+# These need the machine to themselves.
+test-timed: postgres
+	$(GO_TEST) -parallel $(CLUSTERS_AT_ONCE) $(TESTFLAGS) ./internal/lab/bench
+	$(GO_TEST) -p 1 -parallel 1 -run '$(TIMED)' $(TESTFLAGS) \
+		$$($(GO) list -f '{{.Dir}}' ./... | while read -r dir; do grep -qs '^func TestTimed' "$$dir"/*_test.go && echo "$$dir"; done)
 
 # The rules of a read and of a proof, and a few seeds of each simulated fault. Needs no PostgreSQL.
 test-quick:
 	$(GO) test -short $(addprefix ./internal/,model/... config/... cache/... keeper/... client/... lab/sim/...)
 
 # Tests the set-up's SQL on the older releases of PostgreSQL. Needs micromamba, mamba or conda.
-test-releases: test-release-16 test-release-17
+test-releases: $(addprefix test-release-,$(OLDER_POSTGRES))
 
 test-release-%:
-	scripts/with-postgres $* $(GO) test -count=1 -timeout 60m -parallel $(CLUSTERS_AT_ONCE) $(TESTFLAGS) ./internal/postgres/setup
+	scripts/with-postgres $* $(GO_TEST) -count=1 -parallel $(TESTS_AT_ONCE) $(filter-out -race,$(TESTFLAGS)) ./internal/postgres/setup
 
 # Checks the Helm chart, and runs its pods as processes. Go's cache of results would not notice a change to the chart.
 test-chart: postgres
-	scripts/with-helm $(GO) -C test/chart test -count=1 $(TESTFLAGS) .
+	cd test/chart && ../../scripts/with-helm $(GO_TEST) -count=1 $(TESTFLAGS) .
 
 # Runs stock Redis clients against a sandbox. Needs npm and micromamba.
 test-clients: postgres
 	test/clients/run
+
+$(CLIENT_CHECKS): postgres
+	$@
 
 # Tests the caches that `make compare` runs beside Freshet.
 test-baseline: postgres
@@ -87,6 +156,7 @@ lint:
 	$(GO) vet -tags freshet_flaws ./...
 	GOOS=windows $(GO) build .
 	GOOS=darwin $(GO) build -o /dev/null ./cmd/freshet
+	for check in $(CLIENT_CHECKS); do $$check lint || exit; done
 
 # Packs a static binary for GOOS and GOARCH with its manual.
 dist:

@@ -16,4 +16,4 @@ In 8e69c2d. The query checks the row's size, and the node remembers the outcome 
 None known.
 
 ## Test
-`TestReadsOfAnOversizedRowSpareOtherKeys`. The fix and the test came together in 8e69c2d, and the test was not seen to fail apart from it.
+`TestTimedReadsOfAnOversizedRowSpareOtherKeys`. The fix and the test came together in 8e69c2d, and the test was not seen to fail apart from it.

@@ -19,3 +19,5 @@ require (
 )
 
 replace github.com/freshet/freshet => ../..
+
+ignore node_modules
