@@ -27,26 +27,45 @@ import (
 type confinement struct {
 	// tables are the configured ones.
 	tables []config.Table
-	// said has each shard's origin.Catalog.Unconfined, and toldAt when it was last heard as the node put that on record.
+	// said has each shard's origin.Catalog.Unconfined, for the catalog in saidBy.
 	said   []origin.Unconfined
+	saidBy []*origin.Catalog
+	// toldAt is when each shard was last heard as the node put its word on record.
 	toldAt []clock.Instant
-	// breaches has one for each shard that does not confine a table, and doubts the first of each table.
-	breaches, doubts []breach
+	// standings has what is known of each shard, or nothing if there is only one.
+	standings []standing
+	// doubts has the tables whose absences are refused.
+	doubts []absenceDoubt
 }
 
-type breach struct {
-	// shard is everyShard if the configuration exempts the table.
-	shard      keyspace.Shard
-	table, why string
+// standing says which tables' rows a shard may have, though they belong on other shards.
+type standing struct {
+	unconfined []string
+	// unheard says that nothing is known of the shard, so that it may have any table's.
+	unheard bool
 }
 
-const everyShard keyspace.Shard = config.MaxShards
+type absenceDoubt struct{ table, why string }
+
+// breach says why shard id may have other shards' rows of a table, or is empty.
+func (s standing) breach(id int, table config.Table) string {
+	switch {
+	case table.Reference != nil, !table.Interlock.On():
+		return ""
+	case slices.Contains(s.unconfined, table.Name):
+		return fmt.Sprintf("shard %d may take rows of %s that belong on other shards, so none is known to be absent; "+
+			"run the output of freshet setup --shard %[1]d on its primary, or after a migration, a dump or pg_upgrade just SELECT freshet.publish()", id, table.Name)
+	case s.unheard:
+		return fmt.Sprintf("shard %d has not been heard to have only its own rows of %s, so none is known to be absent; bring that shard back", id, table.Name)
+	}
+	return ""
+}
 
 // DoubtsAbsence says why a key's row may exist although its bucket's owner has none, if it may.
 func (l *Layout) DoubtsAbsence(key []byte) string {
 	for i := range l.confinement.doubts {
-		if b := &l.confinement.doubts[i]; inTable(key, b.table) {
-			return b.why
+		if doubt := &l.confinement.doubts[i]; inTable(key, doubt.table) {
+			return doubt.why
 		}
 	}
 	return ""
@@ -54,9 +73,13 @@ func (l *Layout) DoubtsAbsence(key []byte) string {
 
 // Unconfined says which tables' absences are refused because of a shard, and how to end that.
 func (l *Layout) Unconfined(id keyspace.Shard) (problems []string) {
-	for _, b := range l.confinement.breaches {
-		if b.shard == id {
-			problems = append(problems, b.why)
+	c := &l.confinement
+	if int(id) >= len(c.standings) {
+		return nil
+	}
+	for _, table := range c.tables {
+		if why := c.standings[id].breach(int(id), table); why != "" {
+			problems = append(problems, why)
 		}
 	}
 	return problems
@@ -79,85 +102,124 @@ func (l *Layout) AwaitsTable(key string) bool {
 }
 
 // findBreaches must follow any change of the tables, the facts, the contacts or the record.
+// A starting node calls it for each shard that it hears, so it does little for each of the others.
 func (l *Layout) findBreaches() {
 	c := &l.confinement
-	c.said, c.breaches, c.doubts = make([]origin.Unconfined, len(l.Facts)), nil, nil
+	c.standings, c.doubts = nil, nil
 	if len(l.Facts) < 2 {
+		c.said, c.saidBy = nil, nil
 		return
 	}
-	unconfined, unasked := make([][]string, len(l.Facts)), make([]bool, len(l.Facts))
-	for id, facts := range l.Facts {
-		if facts.Catalog != nil {
-			c.said[id] = facts.Catalog.Unconfined()
-			unconfined[id] = c.said[id].Names()
-		}
-		known := strings.Fields(c.said[id].Known)
+	l.noteWhatShardsSay()
+	routed, isNew := l.routedTables(), l.newShards()
+	// Most shards know the same tables.
+	unaskedBy := map[string][]string{}
+	c.standings = make([]standing, len(l.Facts))
+	for id := range l.Facts {
+		unconfined, known := c.said[id].Names(), c.said[id].Known
 		if !l.speaksForItself(id) {
-			unconfined[id] = append(unconfined[id], l.remembered(id).Names()...)
-			known = append(known, strings.Fields(l.remembered(id).Known)...)
+			unconfined = append(unconfined, l.remembered(id).Names()...)
+			known = strings.TrimSpace(known + " " + l.remembered(id).Known)
 		}
-		unasked[id] = len(known) == 0 && !l.isNew(keyspace.Shard(id))
-		for _, table := range c.tables {
-			if len(known) > 0 && !l.wasAsked(known, table.Name) {
-				unconfined[id] = append(unconfined[id], table.Name)
-			}
+		if known == "" {
+			c.standings[id] = standing{unconfined: unconfined, unheard: !isNew[id]}
+			continue
 		}
+		unasked, found := unaskedBy[known]
+		if !found {
+			unasked = c.unaskedTables(strings.Fields(known), routed)
+			unaskedBy[known] = unasked
+		}
+		c.standings[id].unconfined = append(unconfined, unasked...)
 	}
 	for _, table := range c.tables {
-		if found := breachesOf(table, unconfined, unasked); len(found) > 0 {
-			c.breaches, c.doubts = append(c.breaches, found...), append(c.doubts, found[0])
+		if why := c.firstBreach(table); why != "" {
+			c.doubts = append(c.doubts, absenceDoubt{table.Name, why})
 		}
 	}
 }
 
-// isNew reports whether a shard is known to have no bucket, and to be no bucket's last releaser, as when it has just been added.
-func (l *Layout) isNew(id keyspace.Shard) bool {
+func (l *Layout) noteWhatShardsSay() {
+	c := &l.confinement
+	// Earlier layouts share the old slices.
+	said, saidBy := make([]origin.Unconfined, len(l.Facts)), make([]*origin.Catalog, len(l.Facts))
+	for id, facts := range l.Facts {
+		saidBy[id] = facts.Catalog
+		if id < len(c.saidBy) && c.saidBy[id] == facts.Catalog {
+			said[id] = c.said[id]
+		} else if facts.Catalog != nil {
+			said[id] = facts.Catalog.Unconfined()
+		}
+	}
+	c.said, c.saidBy = said, saidBy
+}
+
+// newShards tells of each shard whether it is known to have no bucket, and to be no bucket's last releaser, as when it has just been added.
+func (l *Layout) newShards() []bool {
 	buckets := 1
 	for _, facts := range l.Facts {
 		for i := 0; facts.Catalog != nil && i < len(facts.Catalog.Tables); i++ {
-			if routing := facts.Catalog.Tables[i].Routing; routing.By != keyspace.Whole {
+			if routing := &facts.Catalog.Tables[i].Routing; routing.By != keyspace.Whole {
 				buckets = max(buckets, routing.Buckets)
 			}
 		}
 	}
-	return len(l.Owners.Buckets) >= buckets && !slices.ContainsFunc(l.Owners.Buckets, func(o origin.Owner) bool {
-		return o.Latest.Epoch == 0 || o.Latest.Shard == id || o.Released.Epoch != 0 && o.Released.Shard == id
-	})
-}
-
-// wasAsked reports whether a shard's known tables include one, routed as it is by the first shard that is heard and confines it.
-func (l *Layout) wasAsked(known []string, table string) bool {
-	wanted := table + ":"
-	for id := range l.Facts {
-		if t := l.Facts[id].Table(wanted); t != nil && t.Confined && t.Problem == "" && l.speaksForItself(id) {
-			wanted = t.Routed()
-			break
+	unowned := func(o origin.Owner) bool { return o.Latest.Epoch == 0 }
+	allOwnersKnown := len(l.Owners.Buckets) >= buckets && !slices.ContainsFunc(l.Owners.Buckets, unowned)
+	isNew := slices.Repeat([]bool{allOwnersKnown}, len(l.Facts))
+	hasHadABucket := func(id keyspace.Shard) {
+		if int(id) < len(isNew) {
+			isNew[id] = false
 		}
 	}
-	return slices.ContainsFunc(known, func(routed string) bool {
-		return strings.HasPrefix(routed, wanted) || strings.HasPrefix(wanted, routed)
-	})
-}
-
-// breachesOf is given the unconfined tables of each shard, and whether nothing is known of it.
-func breachesOf(table config.Table, unconfined [][]string, unasked []bool) (found []breach) {
-	if table.Reference != nil {
-		return nil
-	}
-	if !table.Interlock.On() {
-		return []breach{{everyShard, table.Name, fmt.Sprintf("table %s has interlock: off, so a row that its owner lacks may be on another shard; "+
-			"to be told of absent rows, turn that on and run freshet setup on every shard", table.Name)}}
-	}
-	for id, names := range unconfined {
-		if slices.Contains(names, table.Name) {
-			found = append(found, breach{keyspace.Shard(id), table.Name, fmt.Sprintf("shard %d may take rows of %s that belong on other shards, so none is known to be absent; "+
-				"run the output of freshet setup --shard %[1]d on its primary, or after a migration, a dump or pg_upgrade just SELECT freshet.publish()", id, table.Name)})
-		} else if unasked[id] {
-			found = append(found, breach{keyspace.Shard(id), table.Name, fmt.Sprintf("shard %d has not been heard to have only its own rows of %s, so none is known to be absent; "+
-				"bring that shard back", id, table.Name)})
+	for _, o := range l.Owners.Buckets {
+		hasHadABucket(o.Latest.Shard)
+		if o.Released.Epoch != 0 {
+			hasHadABucket(o.Released.Shard)
 		}
 	}
-	return found
+	return isNew
+}
+
+// routedTables returns origin.Table.Routed for each configured table, by the first shard that is heard and confines it.
+// A table that has no such shard gets only the beginning, which any routing matches.
+func (l *Layout) routedTables() []string {
+	routed := make([]string, len(l.confinement.tables))
+	for i, table := range l.confinement.tables {
+		routed[i] = table.Name + ":"
+		for id := range l.Facts {
+			if t := l.Facts[id].Table(routed[i]); t != nil && t.Confined && t.Problem == "" && l.speaksForItself(id) {
+				routed[i] = t.Routed()
+				break
+			}
+		}
+	}
+	return routed
+}
+
+// unaskedTables returns the configured tables that a shard's known ones lack, or route otherwise than routedTables does.
+func (c *confinement) unaskedTables(known, routed []string) (names []string) {
+	for i, wanted := range routed {
+		matches := func(table string) bool { return strings.HasPrefix(table, wanted) || strings.HasPrefix(wanted, table) }
+		if !slices.ContainsFunc(known, matches) {
+			names = append(names, c.tables[i].Name)
+		}
+	}
+	return names
+}
+
+// firstBreach says why a table's absences are refused, or is empty.
+func (c *confinement) firstBreach(table config.Table) string {
+	if table.Reference == nil && !table.Interlock.On() {
+		return fmt.Sprintf("table %s has interlock: off, so a row that its owner lacks may be on another shard; "+
+			"to be told of absent rows, turn that on and run freshet setup on every shard", table.Name)
+	}
+	for id, s := range c.standings {
+		if why := s.breach(id, table); why != "" {
+			return why
+		}
+	}
+	return ""
 }
 
 // speaksForItself reports whether the node's news of a shard outranks the cluster's record.

@@ -120,7 +120,7 @@ func (j jumble) layout(l *Layout, shards []*Shard) {
 		l.BypassTables = []string{j.table()}
 	}
 	if j.rarely() {
-		l.confinement.doubts = []breach{{table: j.table(), why: "doubted"}}
+		l.confinement.doubts = []absenceDoubt{{table: j.table(), why: "doubted"}}
 	}
 	if j.rarely() {
 		l.Slots = &Slots{Generation: 2}

@@ -35,7 +35,7 @@ var weighed = map[reflect.Type]weighing{
 	reflect.TypeFor[Claim]():        {"Shard Owned", "Epoch"},
 	reflect.TypeFor[contact]():      {"watched newRunAt", "run confirmed silent rivalled"},
 	reflect.TypeFor[seizures]():     {"below", "buckets"},
-	reflect.TypeFor[confinement]():  {"doubts", "tables said toldAt breaches"},
+	reflect.TypeFor[confinement]():  {"doubts", "tables said saidBy toldAt standings"},
 	reflect.TypeFor[definitions]():  {"awaited", "configured"},
 	reflect.TypeFor[Read]():         {"Key Token Mode Arrived", ""},
 	reflect.TypeFor[memory.Meta]():  {"Lower Upper OwnHorizon Timeline Generation Bucket Absent TooLarge List", "Sole"},
