@@ -2,6 +2,7 @@ package cache
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/freshet/freshet/internal/cache/follow"
 	"github.com/freshet/freshet/internal/model/clock"
@@ -89,6 +90,11 @@ func (c *Cache) Serving(now clock.Instant) bool {
 		}
 	}
 	return true
+}
+
+// AnyFresh reports whether some shard can be served from memory.
+func (c *Cache) AnyFresh(now clock.Instant) bool {
+	return slices.ContainsFunc(*c.shards.Load(), func(s *shard) bool { return s.status(now).Fresh })
 }
 
 // Ownership returns what each shard last said of its buckets, or nil for one that has said nothing.

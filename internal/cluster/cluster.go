@@ -65,6 +65,7 @@ type Peers interface {
 	// KnownBy reports whether a node keeps a connection to this one.
 	KnownBy(placement.NodeID) bool
 	// Greet returns nil if a node accepts this one, and peer.ErrRejected if it answers and does not.
+	// It returns peer.ErrStarting if the node would accept this one, but has yet to join.
 	Greet(context.Context, placement.Node) error
 }
 
@@ -103,6 +104,8 @@ type Cluster struct {
 	file      ownFile
 	// replaces is how many nodes ran when this one joined, or zero if none of them had the cluster's Spec in its file.
 	replaces int
+	// latecomer is for Latecomer.
+	latecomer bool
 	// obstacle is why a file that was to be published could not be.
 	obstacle atomic.Pointer[error]
 }
@@ -174,6 +177,9 @@ func (c *Cluster) Failed() <-chan error {
 
 // Connected reports whether etcd answers. It is always true for a single node.
 func (c *Cluster) Connected() bool { return c.agent == nil || c.agent.connected.Load() }
+
+// Latecomer reports whether some other node was in service when this one joined.
+func (c *Cluster) Latecomer() bool { return c.latecomer }
 
 // Logins is config.Node.Logins for the file as last loaded.
 func (c *Cluster) Logins(url string) iter.Seq[config.Login] { return c.config.Load().Logins(url) }

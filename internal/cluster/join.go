@@ -121,6 +121,7 @@ func (a *agent) meet(ctx context.Context) (alone bool, err error) {
 		if slices.ContainsFunc(running, func(id placement.NodeID) bool { return r.files[id].Digest == r.digest }) {
 			a.cluster.replaces = len(running)
 		}
+		a.cluster.latecomer = slices.ContainsFunc(running, func(id placement.NodeID) bool { return r.nodes[id].State != placement.Joining })
 	})
 	if errors.Is(err, ErrOtherCluster) {
 		// A node that has just joined may have brought the same file.
@@ -175,7 +176,9 @@ func (a *agent) greet(ctx context.Context) (running []placement.NodeID, err erro
 
 	accepted := slices.Contains(answers, nil)
 	for i, node := range others {
-		_, inTouch := alive[node.ID]
+		// A process that is starting at a node's address, under its name, shows that the liveness key is a dead one's.
+		_, hasKey := alive[node.ID]
+		inTouch := hasKey && !errors.Is(answers[i], peer.ErrStarting)
 		if answers[i] == nil || inTouch {
 			running = append(running, node.ID)
 		}

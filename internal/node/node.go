@@ -111,12 +111,13 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 	defer loop.Close()
 	n.ticker, n.keepers.standIns = newTicker(n), map[keyspace.Shard]standIn{}
 	n.mesh = peer.New(peer.Options[protocol.Message]{
-		Self: n.id, Credentials: peerCredentials(cfg), Loop: loop, Receive: n.receive, Discarded: n.noteEdition,
+		Self: n.id, Credentials: peerCredentials(cfg), Starting: true, Loop: loop, Receive: n.receive, Discarded: n.noteEdition,
 		Size: protocol.Message.Size, Shared: protocol.Message.Shared, Payload: protocol.Message.Payload, Patience: protocol.Message.Patience,
 		Overtakes: protocol.Message.Overtakes, Logger: logger,
 	})
 	n.cache = cache.New(cache.Options{Self: n.id, Memory: n.memory, Board: shared.Board, Seed: rand.Uint64(), Send: n.send, Lose: n.logLoss})
 	defer n.mesh.Close()
+	serve(n.mesh.Serve, listeners[1])
 
 	var joining waiting
 	options := cluster.Options{
@@ -129,8 +130,8 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 		return err
 	}
 	defer n.cluster.Close()
-	// Others take a node that answers their greeting for one that serves, so a starting node does not answer.
-	serve(n.mesh.Serve, listeners[1])
+	n.mesh.SetCluster(n.cluster.View().Cluster.ID)
+	n.mesh.Joined()
 	defer n.keepers.stopAll()
 	defer n.shareOwners()()
 	defer n.sharePasts()()

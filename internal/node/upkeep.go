@@ -107,7 +107,7 @@ func (n *node) doChores(ctx context.Context) {
 			}
 			if settled && (n.active(view.Map) || n.unwelcome(view.Map) == "") {
 				n.cluster.Warm(view.Map.Target)
-				n.ready.Store(true)
+				n.ready.Store(n.ready.Load() || n.worthTraffic(now))
 			}
 		case <-samples:
 			if key := n.cache.Sample(clock.Now()); key != "" {
@@ -117,6 +117,12 @@ func (n *node) doChores(ctx context.Context) {
 			n.memory.Decay()
 		}
 	}
+}
+
+// worthTraffic reports whether clients would do no worse with this node than without it. Nodes that start together must first
+// have a fresh shard. A latecomer need not: it shares the others' outage, and a roll may be what ends that.
+func (n *node) worthTraffic(now clock.Instant) bool {
+	return n.cluster.Latecomer() || n.cache.AnyFresh(now)
 }
 
 // follow brings the node into line with a view of the cluster.

@@ -20,7 +20,7 @@ const withNext = tripsSchema + "CREATE TABLE next (LIKE trips INCLUDING ALL); IN
 // run starts a node with its file as it is.
 func (c *tier) run(n *node) {
 	n.Process = c.spawn(n.name, exec.Command(binary(c.T), "node", "--config", n.file))
-	eventually(c.T, n.ready)
+	eventually(c.T, n.active)
 }
 
 func TestARolloutThatDropsOutBringsTheMemberBack(t *testing.T) {

@@ -22,12 +22,13 @@ import (
 
 // A connection starts like this:
 //
-//	dialer    "freshet-peer FORMAT NAME OLDEST CLUSTER\n", in the clear, with " tls" before the line end if TLS is on
+//	dialer    "freshet-peer FORMAT NAME OLDEST CLUSTER\n", in the clear, with " tls" before the line end if TLS is on,
+//	          and " greeting" if the dialer will hang up after the handshake
 //	both      the TLS handshake, if TLS is on
 //	dialer    a nonce
 //	acceptor  a nonce
 //	dialer    the number of its secrets, in one byte, and a proof for each
-//	acceptor  its proof, for a secret that both have
+//	acceptor  its proof, for a secret that both have, which tells a greeting whether the acceptor is starting
 //
 // The dialer proves itself first, so that a stranger who connects gets nothing to guess the
 // secret against. A later release may add words to the first line, which this one passes over.
@@ -86,9 +87,18 @@ func (m *Mesh[M]) SetCluster(id placement.ClusterID) { m.cluster.Store(uint64(id
 
 func clusterWord(id uint64) string { return "c" + strconv.FormatUint(id, 16) }
 
-// Greet tries credentials on a node, and hangs up.
+// call is what a dialer wants of a connection.
+type call struct {
+	Credentials
+	to   placement.NodeID
+	addr string
+	// greeting says that it only tries the credentials.
+	greeting bool
+}
+
+// Greet tries credentials on a node, and hangs up. It returns ErrStarting if the node accepts them, but has yet to join.
 func (m *Mesh[M]) Greet(ctx context.Context, c Credentials, node placement.Node) error {
-	conn, err := m.dial(ctx, c, node.ID, node.Peer, func() {})
+	conn, err := m.dial(ctx, call{Credentials: c, to: node.ID, addr: node.Peer, greeting: true}, func() {})
 	if err == nil {
 		socket.Abort(conn)
 	}
@@ -122,31 +132,33 @@ func (t *transcript) startTLS(conn *tls.Conn) error {
 	return err
 }
 
-// expectProofs reads proofs, and returns the secret behind one of them.
-func (t *transcript) expectProofs(conn net.Conn, count int, secrets []string, role string) (string, error) {
+// expectProofs reads proofs, and returns the secret and the role behind one of them.
+func (t *transcript) expectProofs(conn net.Conn, count int, secrets []string, roles ...string) (secret, role string, err error) {
 	proofs := make([]byte, count*sha256.Size)
 	if _, err := io.ReadFull(conn, proofs); err != nil {
-		return "", err
+		return "", "", err
 	}
 	for proof := range slices.Chunk(proofs, sha256.Size) {
 		for _, secret := range secrets {
-			if hmac.Equal(proof, t.proof(secret, role)) {
-				return secret, nil
+			for _, role := range roles {
+				if hmac.Equal(proof, t.proof(secret, role)) {
+					return secret, role, nil
+				}
 			}
 		}
 	}
-	return "", fmt.Errorf("%w: %q and %q have no auth.peer in common, or the address is another node's", ErrRejected, t.from, t.to)
+	return "", "", fmt.Errorf("%w: %q and %q have no auth.peer in common, or the address is another node's", ErrRejected, t.from, t.to)
 }
 
-func (m *Mesh[M]) dial(ctx context.Context, c Credentials, to placement.NodeID, addr string, drained func()) (net.Conn, error) {
+func (m *Mesh[M]) dial(ctx context.Context, c call, drained func()) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
 	defer cancel()
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", c.addr)
 	if err != nil {
 		return nil, err
 	}
 	keep := context.AfterFunc(ctx, func() { socket.Abort(raw) })
-	conn, err := m.greet(socket.NewEager(raw, drained), c, to, addr)
+	conn, err := m.greet(socket.NewEager(raw, drained), c)
 	if !keep() {
 		err = ctx.Err()
 	}
@@ -157,11 +169,14 @@ func (m *Mesh[M]) dial(ctx context.Context, c Credentials, to placement.NodeID, 
 	return conn, nil
 }
 
-func (m *Mesh[M]) greet(conn net.Conn, c Credentials, to placement.NodeID, addr string) (net.Conn, error) {
-	t := transcript{from: m.options.Self, to: to}
+func (m *Mesh[M]) greet(conn net.Conn, c call) (net.Conn, error) {
+	t := transcript{from: m.options.Self, to: c.to}
 	line := fmt.Sprint(helloWord, " ", Format, " ", t.from, " ", OldestFormat, " ", clusterWord(m.cluster.Load()))
 	if c.TLS != nil {
 		line += " tls"
+	}
+	if c.greeting {
+		line += " " + greetingWord
 	}
 	if _, err := fmt.Fprintln(conn, line); err != nil {
 		return nil, err
@@ -169,7 +184,7 @@ func (m *Mesh[M]) greet(conn net.Conn, c Credentials, to placement.NodeID, addr 
 	if c.TLS != nil {
 		config := c.TLS.Clone()
 		if config.ServerName == "" {
-			config.ServerName, _, _ = net.SplitHostPort(addr)
+			config.ServerName, _, _ = net.SplitHostPort(c.addr)
 		}
 		secure := tls.Client(conn, config)
 		if err := t.startTLS(secure); err != nil {
@@ -194,7 +209,10 @@ func (m *Mesh[M]) greet(conn net.Conn, c Credentials, to placement.NodeID, addr 
 	if _, err := conn.Write(proofs); err != nil {
 		return nil, err
 	}
-	_, err := t.expectProofs(conn, 1, c.secrets(), "accept")
+	_, role, err := t.expectProofs(conn, 1, c.secrets(), "accept", startingRole)
+	if role == startingRole {
+		err = ErrStarting
+	}
 	return conn, err
 }
 
@@ -210,10 +228,11 @@ func (m *Mesh[M]) accept(conn net.Conn) (_ net.Conn, from placement.NodeID, err 
 		return nil, "", err
 	}
 	c := m.credentials.Load()
-	if from, err = readHello(conn, m.cluster.Load(), c.TLS != nil); err != nil {
+	first, err := readHello(conn, m.cluster.Load(), c.TLS != nil)
+	if err != nil {
 		return nil, "", err
 	}
-	t := transcript{from: from, to: m.options.Self}
+	t := transcript{from: first.from, to: m.options.Self}
 	if c.TLS != nil {
 		secure := tls.Server(conn, c.TLS)
 		if err := t.startTLS(secure); err != nil {
@@ -232,34 +251,67 @@ func (m *Mesh[M]) accept(conn net.Conn) (_ net.Conn, from placement.NodeID, err 
 	if _, err := io.ReadFull(conn, count[:]); err != nil {
 		return nil, "", err
 	}
-	secret, err := t.expectProofs(conn, int(count[0]), c.secrets(), "dial")
+	secret, _, err := t.expectProofs(conn, int(count[0]), c.secrets(), "dial")
 	if err != nil {
 		return nil, "", err
 	}
+	if first.says(greetingWord) && m.isStarting() {
+		_, err = conn.Write(t.proof(secret, startingRole))
+		if err == nil {
+			_, _ = conn.Read(count[:]) // The dialer hangs up first, since a reset could overtake the proof.
+		}
+		return nil, "", ErrStarting
+	}
+	if err := m.awaitJoining(); err != nil {
+		return nil, "", err
+	}
+	// The node may have learnt its cluster only now.
+	if err := first.checkCluster(m.cluster.Load()); err != nil {
+		return nil, "", err
+	}
 	_, err = conn.Write(t.proof(secret, "accept"))
-	return conn, from, err
+	return conn, first.from, err
+}
+
+// hello is a dialer's first line.
+type hello struct {
+	from placement.NodeID
+	// words are those after the name.
+	words []string
+}
+
+func (h hello) says(word string) bool { return slices.Contains(h.words, word) }
+
+func (h hello) checkCluster(own uint64) error {
+	if own == 0 || h.says(clusterWord(own)) || h.says(clusterWord(0)) {
+		return nil
+	}
+	return fmt.Errorf("%w: %q belongs to another cluster, in which a node had this address", ErrRejected, h.from)
 }
 
 // readHello reads a byte at a time, because what follows the line may belong to TLS.
-func readHello(conn io.Reader, cluster uint64, secure bool) (placement.NodeID, error) {
+func readHello(conn io.Reader, cluster uint64, secure bool) (hello, error) {
 	var line []byte
 	for next := make([]byte, 1); len(line) < maxHelloBytes && next[0] != '\n'; line = append(line, next[0]) {
 		if _, err := io.ReadFull(conn, next); err != nil {
-			return "", err
+			return hello{}, err
 		}
 	}
 	words := strings.Fields(string(line))
-	switch {
-	case line[len(line)-1] != '\n' || len(words) < 3 || words[0] != helloWord:
-		return "", fmt.Errorf("%w: not a Freshet node; clients use the listen port", ErrRejected)
-	case !sharesFormat(words):
-		return "", fmt.Errorf("%w: %q speaks node protocol %q, which is too far from this node's %d; %s", ErrRejected, words[2], words[1], Format, upgradeInSteps)
-	case cluster != 0 && !slices.Contains(words[3:], clusterWord(cluster)) && !slices.Contains(words[3:], clusterWord(0)):
-		return "", fmt.Errorf("%w: %q belongs to another cluster, in which a node had this address", ErrRejected, words[2])
-	case slices.Contains(words[3:], "tls") != secure:
-		return "", fmt.Errorf("%w: only one of %q and this node has tls", ErrRejected, words[2])
+	if line[len(line)-1] != '\n' || len(words) < 3 || words[0] != helloWord {
+		return hello{}, fmt.Errorf("%w: not a Freshet node; clients use the listen port", ErrRejected)
 	}
-	return placement.NodeID(words[2]), nil
+	h := hello{from: placement.NodeID(words[2]), words: words[3:]}
+	if !sharesFormat(words) {
+		return h, fmt.Errorf("%w: %q speaks node protocol %q, which is too far from this node's %d; %s", ErrRejected, h.from, words[1], Format, upgradeInSteps)
+	}
+	if err := h.checkCluster(cluster); err != nil {
+		return h, err
+	}
+	if h.says("tls") != secure {
+		return h, fmt.Errorf("%w: only one of %q and this node has tls", ErrRejected, h.from)
+	}
+	return h, nil
 }
 
 func sharesFormat(hello []string) bool {

@@ -97,7 +97,7 @@ func (l *link[M]) connect(pace <-chan time.Time) net.Conn {
 	connected, failed := make(chan net.Conn), make(chan error, 1)
 	var refusals atomic.Int64 // in a row
 	attempt := func() {
-		conn, err := l.mesh.dial(ctx, l.mesh.credentials.Load().Credentials, l.to, l.addr, l.wake)
+		conn, err := l.mesh.dial(ctx, call{Credentials: l.mesh.credentials.Load().Credentials, to: l.to, addr: l.addr}, l.wake)
 		if ctx.Err() == nil {
 			l.rejected.Store(errors.Is(err, ErrRejected))
 		}

@@ -41,6 +41,8 @@ const (
 type Options[M any] struct {
 	Self placement.NodeID
 	Credentials
+	// Starting has the mesh answer greetings with ErrStarting, and take no messages from other nodes, until Joined.
+	Starting bool
 	// Loop reads the connections. It must outlast the mesh.
 	Loop *reactor.Loop
 	// Receive may be called concurrently for different senders, and in turn for each one. It may
@@ -73,6 +75,8 @@ type Mesh[M any] struct {
 	ctx         context.Context // ends with Close
 	cancel      context.CancelFunc
 	running     sync.WaitGroup
+	// joined is closed once the node is no longer starting.
+	joined chan struct{}
 
 	// links is replaced as a whole under mu, so that Send takes no shared lock.
 	links atomic.Pointer[map[placement.NodeID]*link[M]]
@@ -95,7 +99,10 @@ type Mesh[M any] struct {
 func New[M any](options Options[M]) *Mesh[M] {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.QueueBytes = cmp.Or(options.QueueBytes, defaultQueueBytes)
-	m := &Mesh[M]{options: options, codec: codec.New[M](), senders: map[placement.NodeID]*sender{}}
+	m := &Mesh[M]{options: options, codec: codec.New[M](), senders: map[placement.NodeID]*sender{}, joined: make(chan struct{})}
+	if !options.Starting {
+		m.Joined()
+	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.SetCredentials(options.Credentials)
 	m.lateTimer.Timer = options.Loop.NewTimer(m.flushLate)

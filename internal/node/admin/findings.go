@@ -52,6 +52,8 @@ func (s Status) Verdict() Verdict {
 	switch stale := len(slices.DeleteFunc(slices.Clone(s.Shards), func(s ShardStatus) bool { return s.Fresh })); {
 	case refused >= s.Total().Reads/100 && refused > 0:
 		return Verdict{Stale, fmt.Sprintf("refusing %.0f%% of reads", 100*refused/s.Total().Reads)}
+	case !s.Ready && stale == len(s.Shards):
+		return Verdict{Stale, "not ready, and no shard has a recent proof"}
 	case !s.Ready:
 		return Verdict{Degraded, "not ready"}
 	case stale > 0:
