@@ -17,7 +17,7 @@ type sessionKey struct{}
 // WithSession returns a context that carries a session.
 func WithSession(ctx context.Context, session *Session) context.Context {
 	if session != nil {
-		ctx = token.WithInsides(ctx, token.Insides{Session: session.tokens(), Noting: session.noting(), Split: session.split})
+		ctx = token.WithInsides(ctx, token.Insides{Session: session.tokens(), Noting: session.noting(), Split: session.split, Primaries: session.primaries})
 	}
 	return context.WithValue(ctx, sessionKey{}, session)
 }

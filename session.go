@@ -58,6 +58,13 @@ func (s *Session) split(shard keyspace.Shard) bool {
 	return s.client != nil && s.client.dispatcher != nil && s.client.dispatcher.Split(shard)
 }
 
+func (s *Session) primaries(shard keyspace.Shard) []token.Incarnation {
+	if s.client == nil || s.client.dispatcher == nil {
+		return nil
+	}
+	return s.client.dispatcher.Primaries(shard)
+}
+
 // Token returns all that the session has to remember, as ASCII text that is safe in an HTTP
 // header. Each read drops what is old enough for every read to reflect, so it can become empty.
 func (s *Session) Token() string { return s.tokens().Text() }

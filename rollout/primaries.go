@@ -26,7 +26,8 @@ type primaries struct {
 func newPrimaries(all []Primary, lag time.Duration) *primaries {
 	ps := new(primaries)
 	for shard, ask := range all {
-		p := &primary{shard: shard, ask: ask, turn: make(chan struct{}, 1), runs: runs{lag: lag}}
+		p := &primary{shard: shard, ask: ask, lookout: newLookout(shard), runs: runs{lag: lag}}
+		p.together = func(_ context.Context, statements func(Primary) error) error { return statements(ask) }
 		p.running = inquiry[run]{ask: p.askRun, timeout: bound}
 		p.securing = inquiry[quorum]{ask: p.askQuorum, timeout: quorumTimeout}
 		p.flushing = inquiry[flush]{ask: p.askFlush, timeout: quorumTimeout}
@@ -109,18 +110,23 @@ type quorum struct {
 }
 
 // askQuorum answers once a quorum, if there is one, holds all of the log.
-func (p *primary) askQuorum(ctx context.Context) (q quorum, err error) {
+func askQuorum(ctx context.Context, ask Primary) (q quorum, err error) {
 	var (
 		holds  bool
 		booted int64
 	)
-	if err = p.ask(ctx, quorumSQL, &q.declared, &holds, &booted); err == nil && q.declared && !holds {
+	if err = ask(ctx, quorumSQL, &q.declared, &holds, &booted); err == nil && q.declared && !holds {
 		err = errors.New("its synchronous replicas lack some of its log")
 	}
+	q.incarnation = token.IncarnationOf(origin.ServerTime(booted))
+	return q, err
+}
+
+func (p *primary) askQuorum(ctx context.Context) (quorum, error) {
+	q, err := askQuorum(ctx, p.ask)
 	if err == nil || q.declared {
 		p.noQuorum.Store(!q.declared)
 	}
-	q.incarnation = token.IncarnationOf(origin.ServerTime(booted))
 	return q, err
 }
 

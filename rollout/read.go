@@ -16,7 +16,10 @@ import (
 	"github.com/freshet/freshet/internal/model/token"
 )
 
-// Get returns a key's row, or nil if there is none, from the application's query or from Freshet.
+// Get is [GetOn] for a query that takes its own connection. It needs Options.Primaries, and cannot see which server answers. So it keeps
+// a session's promises only while that session's queries reach one replica, and no pool leads to two primaries.
+//
+// It returns a key's row, or nil if there is none, from the application's query or from Freshet.
 // The query may report that there is none by nil, pgx.ErrNoRows or sql.ErrNoRows.
 //
 // A comparison may call the query again, on another goroutine and after Get has returned. So the query must use
@@ -30,7 +33,9 @@ func List[T any](ctx context.Context, r *Rollout, key string, query func(context
 	return read[[]T]{r, key, query, freshet.DecodeList[T]}.serve(ctx)
 }
 
-// read is one call of Get or List.
+var errNeedsPrimaries = errors.New("rollout: Get and List need Options.Primaries; with Options.Shards, call GetOn and ListOn")
+
+// read is one call of Get, List, GetOn or ListOn.
 type read[Answer any] struct {
 	*Rollout
 	key    string
@@ -39,6 +44,9 @@ type read[Answer any] struct {
 }
 
 func (r read[Answer]) serve(ctx context.Context) (answer Answer, err error) {
+	if r.lends() {
+		return r.fail(errNeedsPrimaries)
+	}
 	s, least, share := r.sessionOf(ctx), threshold(ctx, r.key), r.share.now()
 	if share >= least {
 		held := s.mayMove(ctx, r.key)
@@ -55,7 +63,7 @@ func (r read[Answer]) serve(ctx context.Context) (answer Answer, err error) {
 		answer, err = r.run(ctx)
 	} else {
 		parts := r.primaries.own(ctx, s.held.Text)
-		// The session may have seen a row in Freshet that is too new for the query: see primary.go.
+		// The session may have seen a row in Freshet that is too new for the query: see lookout.go.
 		if share >= Ready && slices.ContainsFunc(parts, r.primaries.unshown) && s.mayMove(ctx, r.key) == nil {
 			// It is strict, since a process that is at 0 takes no note of its queries.
 			return r.serveFromFreshet(ctx, s, true)
@@ -71,6 +79,17 @@ func (r read[Answer]) serve(ctx context.Context) (answer Answer, err error) {
 
 func (r read[Answer]) serveFromFreshet(ctx context.Context, s *session, strict bool) (Answer, error) {
 	answer, err := r.decode(r.get(ctx, s, strict))
+	return r.orFallBack(ctx, answer, err, func() (Answer, error) {
+		if s == nil {
+			r.fellBack.Add(1)
+			return r.run(withChoice(ctx, &choice{primary: true})) // A replica may be later than the bound.
+		}
+		return r.fallBack(ctx, s, err)
+	})
+}
+
+// orFallBack counts and gives the outcome of a read from Freshet, or that of a fallback if it has failed and one is allowed.
+func (r read[Answer]) orFallBack(ctx context.Context, answer Answer, err error, fallBack func() (Answer, error)) (Answer, error) {
 	// A comparison would add to the queries of a database that may be in trouble.
 	if (err == nil || isMistake(err)) && r.sampled() {
 		r.shadow.start(ctx, r.sources(), nil)
@@ -87,11 +106,7 @@ func (r read[Answer]) serveFromFreshet(ctx context.Context, s *session, strict b
 		return r.fail(err)
 	}
 	defer r.fallbacks.release()
-	if s == nil {
-		r.fellBack.Add(1)
-		return r.run(withChoice(ctx, &choice{primary: true})) // A replica may be later than the bound.
-	}
-	return r.fallBack(ctx, s, err)
+	return fallBack()
 }
 
 func (r read[Answer]) fail(err error) (none Answer, _ error) {

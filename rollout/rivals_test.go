@@ -46,5 +46,5 @@ func TestADeposedPrimaryDoesNotVouchBeforeItsSuccessorIsHeard(t *testing.T) {
 	if twoPrimaries(t)(1) == nil {
 		broken = errors.New("the writer got the older row")
 	}
-	knownbug.Expect(t, "N509", broken)
+	knownbug.Assumed(t, "N509", broken)
 }

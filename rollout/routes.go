@@ -38,9 +38,9 @@ func noRoutes(shard int) routes {
 	return routes{shard: keyspace.Shard(shard), tables: map[string]keyspace.Table{}, at: time.Now()}
 }
 
-func (p *primary) askRoutes(ctx context.Context) (routes, error) {
-	rs, buckets, text, claims, seized := noRoutes(p.shard), 0, "[]", "[]", "[]"
-	if err := p.ask(ctx, routesSQL, &buckets, &rs.owned, &text, &claims, &seized); err != nil {
+func askRoutes(ctx context.Context, ask Primary, shard int) (routes, error) {
+	rs, buckets, text, claims, seized := noRoutes(shard), 0, "[]", "[]", "[]"
+	if err := ask(ctx, routesSQL, &buckets, &rs.owned, &text, &claims, &seized); err != nil {
 		return rs, err
 	}
 	var tables []struct {

@@ -26,8 +26,8 @@ type run struct {
 	end         wal.Position
 	flushed     wal.LSN
 	snapshot    string
-	// It answered by at, and was a primary by began.
-	at, began time.Time
+	// It was asked no earlier than asked, answered by at, and was a primary by began.
+	asked, at, began time.Time
 	past
 }
 
@@ -44,15 +44,11 @@ var errOldSetUp = errors.New("its set-up is from release 0.4 or older; run the S
 
 // askRun takes a database with no set-up for one that has no key, and vouches for nothing.
 func (p *primary) askRun(ctx context.Context) (run, error) {
-	last := p.runs.last()
-	now, err := p.describe(ctx)
-	if now.sameRun(last) && last.began.Before(now.began) {
-		now.began = last.began
-	}
-	now.routes = last.routes
-	if err == nil && (!now.continues(last) || time.Since(now.routes.at) > spread) {
-		now.routes, err = p.askRoutes(ctx)
-	}
+	var now run
+	err := p.together(ctx, func(ask Primary) (err error) {
+		now, err = nextRun(ctx, ask, p.shard, p.runs.last())
+		return err
+	})
 	if notSetUp(err) {
 		now, err = run{at: time.Now(), routes: noRoutes(p.shard)}, unlessNoSetUp(ctx, p.ask, err)
 	}
@@ -61,6 +57,19 @@ func (p *primary) askRun(ctx context.Context) (run, error) {
 	}
 	p.runs.add(now)
 	return now, nil
+}
+
+// nextRun asks a primary all about itself, but for what still holds of an earlier answer.
+func nextRun(ctx context.Context, ask Primary, shard int, last run) (run, error) {
+	now, err := askAbout(ctx, ask, shard)
+	if now.sameRun(last) && last.began.Before(now.began) {
+		now.began = last.began
+	}
+	now.routes = last.routes
+	if err == nil && (!now.continues(last) || time.Since(now.routes.at) > spread) {
+		now.routes, err = askRoutes(ctx, ask, shard)
+	}
+	return now, err
 }
 
 // unlessNoSetUp explains the failure of a statement that missed something of Freshet's. It returns nil if the database has no set-up at all.
@@ -77,22 +86,23 @@ func unlessNoSetUp(ctx context.Context, ask Primary, failure error) error {
 	return failure
 }
 
-// describe gives all of a run but its routes.
-func (p *primary) describe(ctx context.Context) (run, error) {
+// askAbout gives all of a run but its routes.
+func askAbout(ctx context.Context, ask Primary, want int) (run, error) {
 	var (
 		shard, badge, booted, timeline, end, flushed, epoch, database int64
 		snapshot                                                      string
 	)
-	history := "{}"
-	switch err := p.ask(ctx, runSQL, &shard, &badge, &booted, &timeline, &end, &flushed, &epoch, &database, &history, &snapshot); {
+	history, asked := "{}", time.Now()
+	switch err := ask(ctx, runSQL, &shard, &badge, &booted, &timeline, &end, &flushed, &epoch, &database, &history, &snapshot); {
 	case err != nil:
 		return run{}, err
-	case int(shard) != p.shard:
+	case int(shard) != want:
 		return run{}, errMisplaced
 	}
 	now := run{
 		badge: keyspace.Badge(badge), incarnation: token.IncarnationOf(origin.ServerTime(booted)), database: token.Database(database), epoch: keyspace.Epoch(epoch),
-		end: wal.Position{Timeline: wal.Timeline(timeline), LSN: wal.LSN(max(end, flushed))}, flushed: wal.LSN(flushed), at: time.Now(), snapshot: snapshot,
+		end: wal.Position{Timeline: wal.Timeline(timeline), LSN: wal.LSN(max(end, flushed))}, flushed: wal.LSN(flushed), snapshot: snapshot,
+		asked: asked, at: time.Now(),
 	}
 	err := json.Unmarshal([]byte(history), &now.past)
 	now.began = now.at.Add(-max(now.Age, 0))
@@ -214,6 +224,18 @@ func (rs *runs) last() run {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	return rs.newest
+}
+
+// askedSince returns the earliest answer of the newest one's run that was asked for after some time.
+func (rs *runs) askedSince(earliest time.Time) (run, bool) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	for _, r := range rs.past {
+		if r.asked.After(earliest) && r.sameRun(rs.newest) {
+			return r, true
+		}
+	}
+	return rs.newest, rs.newest.asked.After(earliest)
 }
 
 // first returns the earliest that has a part.

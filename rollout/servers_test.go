@@ -43,7 +43,7 @@ func TestASessionDoesNotGoBackBetweenTwoReplicas(t *testing.T) {
 	if got != replicas[0] {
 		broken = fmt.Errorf("it got the %s row", got)
 	}
-	knownbug.Expect(t, "N602", broken)
+	knownbug.Assumed(t, "N602", broken)
 }
 
 func TestAFallbackWithNoSessionNeedsThePrimary(t *testing.T) {

@@ -51,7 +51,11 @@ func (r *Rollout) sessionOf(ctx context.Context) *session {
 	return s
 }
 
-func (s *session) note(from token.Source) { s.tokens.NoteNow(s.store, from) }
+func (s *session) note(from token.Source) {
+	if !s.lends() {
+		s.tokens.NoteNow(s.store, from)
+	}
+}
 
 // needsNote reports whether an answer of the primary does. If not, the session's past is unknown from now on, even to a query that overlaps this one.
 func (s *session) needsNote() bool {

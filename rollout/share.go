@@ -24,7 +24,7 @@ func WithUser(ctx context.Context, user string) context.Context {
 	return context.WithValue(ctx, userKey{}, user)
 }
 
-// NeedsPrimary tells a query that would go to a replica that its session may have written or seen newer rows than that has. That is so in
+// NeedsPrimary tells a query of Get or List that would go to a replica that its session may have written or seen newer rows than that has. That is so in
 // a fallback, and for at least Options.MaxLag after the session's write, its last read from Freshet, a lower share that moved the read back, or the primary's restart, promotion or take.
 // A resumed session whose token has no notes, as an empty one has not, counts as having just read. Each query then runs once for either server, until their answers have agreed for as long.
 // Pass it the context that the query was given.

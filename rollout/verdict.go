@@ -123,7 +123,7 @@ func (s *session) judge(ctx context.Context, key string, parts []token.Part, own
 	worst := unrelated
 	for _, part := range parts {
 		// To ask about these too would send Freshet every read, at any share.
-		if part.Queried() && part.Shard == owner.routes.shard && owner.has(part) && owner.routes.place(key).claim.Epoch <= part.Epoch {
+		if s.isWitness(part) && part.Shard == owner.routes.shard && owner.has(part) && owner.routes.place(key).claim.Epoch <= part.Epoch {
 			continue
 		}
 		if standing := s.primaries.standing(ctx, part, key, owner); standing != unrelated {

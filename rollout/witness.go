@@ -59,31 +59,43 @@ func (s *session) witnessed(ctx context.Context, key string, query func(strayRep
 	if err = cmp.Or(err, p.alone(), s.behind); err != nil {
 		return s.witnessByNodes(ctx, key, parts, err)
 	}
+	s.replaceWitnesses(ctx, key, parts, present, present.witness())
+	if len(s.witnesses) > 0 && s.client.Stats().Nodes == 0 {
+		p.record(ctx, present)
+	}
+	return nil
+}
+
+// isWitness reports whether a later query's witness can take a part's place. A lent connection is known to show what Freshet and replicas did, too.
+func (s *session) isWitness(part token.Part) bool {
+	return part.Queried() || (s.lends() && part.Seen())
+}
+
+// replaceWitnesses has the token take a new witness in place of its shard's earlier ones, and shed those of other shards that have done their job.
+func (s *session) replaceWitnesses(ctx context.Context, key string, parts []token.Part, present run, witness token.Part) {
 	replaced := func(part token.Part) bool { return part.Shard == present.routes.shard && !present.disowns(part) }
-	// A witness of this epoch does not say that the session read before a bucket changed hands.
+	crowded := len(parts) > manyParts
 	for _, part := range parts {
-		if part.Queried() && replaced(part) && s.primaries.mayHaveLostABucket(ctx, present, part.Epoch) {
+		if !s.isWitness(part) {
+			continue
+		}
+		// A witness of this epoch does not say that the session read before a bucket changed hands.
+		if replaced(part) && s.primaries.mayHaveLostABucket(ctx, present, part.Epoch) {
 			elder := part // A new position would escape the note of its report.
 			if !present.has(part) {
-				elder = present.witness()
+				elder = witness
 				elder.Epoch = part.Epoch
 			}
 			s.witnesses = append(s.witnesses, elder)
 		}
+		if replaced(part) || s.outlasted(ctx, key, part) || (crowded && part.Queried() && s.overstayed(part)) {
+			s.dropped = append(s.dropped, part)
+		}
 	}
-	crowded := len(parts) > manyParts
-	s.drop(slices.DeleteFunc(parts, func(part token.Part) bool {
-		return !part.Queried() || !replaced(part) && !s.outlasted(ctx, key, part) && (!crowded || !s.overstayed(part))
-	}))
+	s.witnesses = append(s.witnesses, witness)
 	if present.holdsOnlyADump() {
 		s.witnesses = nil
-		return nil
 	}
-	s.witnesses = append(s.witnesses, present.witness())
-	if s.client.Stats().Nodes == 0 {
-		p.record(ctx, present)
-	}
-	return nil
 }
 
 // witnessByNodes stands in for a primary or a quorum that is not heard. A strict read that gives the query's answer has a position for it.
@@ -148,5 +160,5 @@ func (r *Rollout) overstayed(witness token.Part) bool {
 	p := r.primaries.shards[witness.Shard]
 	old, known := p.runs.first(witness)
 	last, failure := p.runs.last(), p.nodes.failure.Load()
-	return known && last.continues(old) && last.at.Sub(old.at) > r.share.lag && failure != nil && nodesAreGone(*failure)
+	return known && last.continues(old) && last.at.Sub(old.at) > p.runs.lag && failure != nil && nodesAreGone(*failure)
 }

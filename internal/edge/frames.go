@@ -10,6 +10,7 @@ import (
 	"github.com/freshet/freshet/internal/model/column"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/token"
 )
 
 // frameState is what a connection keeps for the Go client's protocol.
@@ -21,6 +22,8 @@ type frameState struct {
 	split   *[]keyspace.Shard
 	// wantsHoldings says that the client takes those in place of topologies.
 	wantsHoldings bool
+	// primaries is the list that the client last heard.
+	primaries *[]token.Primary
 	// clock is the last reading that the client was sent.
 	clock clock.Instant
 	// table is that of the last get.
@@ -68,6 +71,7 @@ func (s *connection) announce() {
 		s.frames.told, s.frames.cluster = current, cluster
 	}
 	s.announceSplit()
+	s.announcePrimaries()
 	if !s.frames.warned && (s.server.in(warning) || s.server.referral.begun.Load()) {
 		s.frames.warned = true
 		s.out.Buf = wire.AppendEmpty(s.out.Buf, wire.KindDrain)

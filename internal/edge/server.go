@@ -34,6 +34,7 @@ import (
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/reactor"
 )
 
@@ -57,6 +58,8 @@ type Options struct {
 	Split func(now clock.Instant) []keyspace.Shard
 	// ShardOf, if set, answers for the shard that owns a key.
 	ShardOf func(now clock.Instant, key string) cache.Answer
+	// Primaries, if set, returns those that the node has usable proofs of.
+	Primaries func(now clock.Instant) []token.Primary
 	// AfterBatch, if set, is called after each batch of requests, so that what they made the
 	// cache send can leave together.
 	AfterBatch func()
@@ -113,12 +116,13 @@ type Server struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
-	phase    atomic.Int32
-	stranded atomic.Bool
-	split    atomic.Pointer[[]keyspace.Shard]
-	referral referral
-	counters counters
-	gauge    gauge
+	phase     atomic.Int32
+	stranded  atomic.Bool
+	split     atomic.Pointer[[]keyspace.Shard]
+	primaries atomic.Pointer[[]token.Primary]
+	referral  referral
+	counters  counters
+	gauge     gauge
 	// buffers and waits bound the memory of all connections together.
 	buffers, waits pool
 	// evicting comes before mu. doomed adds up the connections' fields of that name.
@@ -327,6 +331,7 @@ func (s *Server) keepHouse() {
 		s.evictHoarders(now)
 		stranding.check(s, now)
 		s.reviewSplit(now)
+		s.reviewPrimaries(now)
 		s.mu.Lock()
 		busy := s.loops.balance(now, s.links)
 		s.mu.Unlock()

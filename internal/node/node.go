@@ -142,7 +142,7 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 	n.edge = edge.New(edge.Options{
 		Cache: reader{n.cache, n.ticker}, Loop: loop, Self: cfg.Name, Topology: n.placement.Load, Forward: forwarder.Read, Heard: n.serves, LostKeepers: n.cache.LostKeepers, AfterBatch: n.mesh.Flush,
 		Cluster: func() *placement.Cluster { return n.cluster.View().Cluster },
-		Split:   n.cache.Split,
+		Split:   n.cache.Split, Primaries: n.cache.Primaries,
 		ShardOf: n.cache.ShardOf,
 		Types:   (&rowTypes{facts: n.cache.Facts}).tables,
 		Meter:   &n.meter, MaxConnections: clientLimit(cfg.Spec), Auth: n.config, TLS: n.config.ServerTLS(), Logger: logger,

@@ -1,4 +1,4 @@
-# N602: Under `rollout`, a session goes back between two replicas (open)
+# N602: Under `rollout`, a session went back between two replicas
 
 ## Found by
 An independent tester (a model).
@@ -10,8 +10,17 @@ A query took two replicas in turn, and obeyed `NeedsPrimary`. One was 0.3 s late
 A query tells `rollout` neither its server nor its position.
 
 ## Fix
-None. An answer from the same replica as before looks like one from another, which may be older.
-Only the primary could tell, if it ran every query that follows another within `MaxLag`. That is nearly all of them, which an application that has replicas for its reads cannot be expected to bear. It was not built.
+`GetOn` and `ListOn` [lend the query its connection](../lent-connections.md), and read the replica's position on it.
+
+`Get` and `List` cannot be mended, so the manual states their limit. Two histories give them the same inputs:
+
+1. A session's two queries reach one replica, and a write comes between them. The row goes from A to B.
+2. They reach two replicas, of which the second has yet to replay a write from B to A. The row goes from A to B.
+
+Only the primary could tell, if it ran every query that follows another within `MaxLag`. That is nearly all of them, which an application that has replicas for its reads cannot be expected to bear.
+
+## Cost
+See the journal's entry.
 
 ## Test
-`TestASessionDoesNotGoBackBetweenTwoReplicas` is expected to fail.
+`TestALentQueryDoesNotGoBackBetweenTwoReplicas`, `TestLentQueriesNeverGoBackWhateverAnswers` and `TestALentQueryWorksBehindPgBouncer`, on real servers. `TestASessionDoesNotGoBackBetweenTwoReplicas` shows the limit of `Get`.

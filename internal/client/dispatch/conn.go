@@ -9,6 +9,7 @@ import (
 	"github.com/freshet/freshet/internal/edge/wire"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/token"
 )
 
 const (
@@ -41,6 +42,8 @@ type conn struct {
 	types map[string]typeID
 	// split has the shards that it has last said to have two primaries.
 	split []keyspace.Shard
+	// primaries are those that it has last said it has proofs of.
+	primaries map[keyspace.Shard]token.Incarnation
 	// used says that since the last ping there has been a get, or one that might have come here.
 	used bool
 

@@ -110,6 +110,8 @@ func (r *receiver) handle(frame wire.Frame) error {
 		var err error
 		r.conn.split, err = wire.ParseSplit(frame.Body)
 		return err
+	case wire.KindPrimaries:
+		return r.conn.notePrimaries(frame.Body)
 	case wire.KindPong:
 		r.conn.ponged(r.now)
 		r.conn.node.load = wire.ParsePong(frame.Body)

@@ -57,3 +57,9 @@ func (p *Part) setFields(epoch, log uint64) bool {
 	p.Incarnation, p.Exact = Incarnation(log/2), log%2 == 1
 	return true
 }
+
+// Primary names the run that writes a shard's log.
+type Primary struct {
+	Shard       keyspace.Shard
+	Incarnation Incarnation
+}

@@ -34,3 +34,9 @@ BEGIN
     'Recovered', pg_last_wal_replay_lsn() IS NOT NULL, 'Age', (extract(epoch FROM clock_timestamp() - began) * 1e9)::bigint);
 END
 $$;
+
+-- The timeline that a replica is streaming, so it has replayed nothing of a later one. It is null if the set-up's role may not read statistics.
+CREATE OR REPLACE FUNCTION freshet.followed_timeline() RETURNS bigint
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT received_tli FROM pg_stat_get_wal_receiver() WHERE status = 'streaming'
+$$;

@@ -23,7 +23,7 @@ import (
 // definers has each function that runs with the set-up role's rights, and which of the roles of withRoles may call it.
 // Before you add one, see that it runs nothing, and believes nothing, that its caller or a table's owner controls.
 var definers = map[string]string{
-	"admission": everyone, "await_admission": everyone, "await_disk": everyone, "await_quorum": everyone,
+	"admission": everyone, "await_admission": everyone, "await_disk": everyone, "await_quorum": everyone, "followed_timeline": everyone,
 	"check_write": everyone, "database_id": everyone, "history": everyone, "interlock": everyone, "not_committing": everyone, "note_reach": everyone, "table_restored": everyone,
 
 	"admits_itself": "freshet", "commit_waits": "freshet", "confirmations": "freshet", "dates_promotion": "freshet",

@@ -1,0 +1,34 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/token"
+)
+
+const primaryBytes = shardBytes + 4
+
+// AppendPrimaries appends the list of primaries that a node has proofs of.
+func AppendPrimaries(dst []byte, primaries []token.Primary) []byte {
+	dst = appendHeader(dst, KindPrimaries, primaryBytes*len(primaries))
+	for _, p := range primaries {
+		dst = binary.LittleEndian.AppendUint16(dst, uint16(p.Shard))
+		dst = binary.LittleEndian.AppendUint32(dst, uint32(p.Incarnation))
+	}
+	return dst
+}
+
+// ParsePrimaries reads that list, which shares no memory with the body.
+func ParsePrimaries(body []byte) (primaries []token.Primary, _ error) {
+	if len(body)%primaryBytes != 0 {
+		return nil, malformed("primaries")
+	}
+	for ; len(body) > 0; body = body[primaryBytes:] {
+		primaries = append(primaries, token.Primary{
+			Shard:       keyspace.Shard(binary.LittleEndian.Uint16(body)),
+			Incarnation: token.Incarnation(binary.LittleEndian.Uint32(body[shardBytes:])),
+		})
+	}
+	return primaries, nil
+}
