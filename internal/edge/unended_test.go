@@ -23,6 +23,6 @@ func TestAClientThatEndsNoRefusedTransactionReadsOn(t *testing.T) {
 		if strings.HasPrefix(reply, "-ERR") {
 			stuck = errors.New(reply)
 		}
-		knownbug.Expect(t, "N705", stuck)
+		knownbug.Assumed(t, "N705", stuck)
 	})
 }

@@ -18,5 +18,5 @@ func TestPredisGetsItsOwnRowsAfterAPipelineFails(t *testing.T) {
 	if wrong := run(t, "php", "pipeline.php", s.addrs[0], fmt.Sprint(s.pids[0]), fmt.Sprint(trips)); wrong != "" {
 		broken = errors.New(wrong)
 	}
-	knownbug.Expect(t, "N704", knownbug.ByChance(broken))
+	knownbug.Assumed(t, "N704", knownbug.ByChance(broken))
 }

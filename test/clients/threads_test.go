@@ -24,5 +24,5 @@ func TestThreadsOfRedisPyGetTheirOwnRowsByGetMany(t *testing.T) {
 }
 
 func TestThreadsOfRedisPyGetTheirOwnRowsByAPipeline(t *testing.T) {
-	knownbug.Expect(t, "N609", knownbug.ByChance(loseOnlySeed(t, "mget_nonatomic")))
+	knownbug.Assumed(t, "N609", knownbug.ByChance(loseOnlySeed(t, "mget_nonatomic")))
 }

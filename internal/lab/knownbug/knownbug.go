@@ -27,7 +27,7 @@ func Expect(t testing.TB, id ID, broken error) {
 	end(t, id, broken)
 }
 
-// Assumed is Expect for a test that breaks one of the manual's assumptions. The journal must have the proof that no fix can exist.
+// Assumed is Expect for a test that breaks one of the manual's assumptions, or shows another project's defect. The journal must say why no fix can exist here.
 func Assumed(t testing.TB, id ID, broken error) {
 	t.Helper()
 	read(t, id.journal())
