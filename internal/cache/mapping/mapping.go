@@ -22,7 +22,7 @@ import (
 // Format names all that node and reader must agree on: these messages, the layout of the entries and of the board,
 // and the rules of board.Hit. It must rise in a release that changes any of them. A reader of another format
 // uses the socket, so Hello, and an Offer's Refusal, Node and Addr, must stay as they are.
-const Format = 1
+const Format = 2
 
 // Greeting starts no RESP request, so stock clients can use the same socket.
 const Greeting = 0xF7

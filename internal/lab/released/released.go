@@ -50,12 +50,26 @@ func (r Release) Program(t testing.TB) string {
 	source, err := os.MkdirTemp(filepath.Dir(program), "source-")
 	must(t, err)
 	defer os.RemoveAll(source)
-	archive, built := filepath.Join(source, "source.tar"), filepath.Join(source, "built")
-	output(t, "git", "-C", root(t), "archive", "--output", archive, commit)
-	output(t, "tar", "-x", "-f", archive, "-C", source)
+	r.unpack(t, source)
+	built := filepath.Join(source, "built")
 	output(t, "go", "build", "-C", source, "-trimpath", "-buildvcs=false", "-o", built, "./cmd/freshet")
 	must(t, os.Rename(built, program)) // so that another process sees all of it or none
 	return program
+}
+
+// Source returns a temporary directory with the release's files under some paths, which start at the repository's root.
+func (r Release) Source(t testing.TB, paths ...string) string {
+	t.Helper()
+	dir := t.TempDir()
+	r.unpack(t, dir, paths...)
+	return dir
+}
+
+func (r Release) unpack(t testing.TB, into string, paths ...string) {
+	t.Helper()
+	archive := filepath.Join(into, "source.tar")
+	output(t, "git", append([]string{"-C", root(t), "archive", "--output", archive, r.commit(t)}, paths...)...)
+	output(t, "tar", "-x", "-f", archive, "-C", into)
 }
 
 // File returns the release's version of a file, whose path starts at the repository's root.
