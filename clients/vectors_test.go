@@ -52,18 +52,18 @@ func TestFrames(t *testing.T) {
 		Mode                  read.Mode
 		Status                read.Status
 		Lot                   read.Lot
-		Wait                  time.Duration `json:"wait_ms"`
-		Fresh                 time.Duration `json:"fresh_ms"`
+		Wait                  int `json:"wait_ms"`
+		Fresh                 int `json:"fresh_ms"`
 		Key, Token, Text, Hex string
 	}
 	for _, v := range vectors[frame](t, "gets") {
-		get := wire.Get{ID: v.ID, Mode: v.Mode, Wait: v.Wait * time.Millisecond, Key: []byte(v.Key), Token: []byte(v.Token), Lot: v.Lot}
+		get := wire.Get{ID: v.ID, Mode: v.Mode, Wait: time.Duration(v.Wait) * time.Millisecond, Key: []byte(v.Key), Token: []byte(v.Token), Lot: v.Lot}
 		if got := hex.EncodeToString(wire.AppendGet(nil, &get)); got != v.Hex {
 			t.Errorf("%+v: got %s", v, got)
 		}
 	}
 	for _, v := range vectors[frame](t, "answers") {
-		answer := wire.Answer{ID: v.ID, Status: v.Status, Fresh: v.Fresh * time.Millisecond, Token: []byte(v.Token), Row: []byte(v.Text), Reason: v.Text}
+		answer := wire.Answer{ID: v.ID, Status: v.Status, Fresh: time.Duration(v.Fresh) * time.Millisecond, Token: []byte(v.Token), Row: []byte(v.Text), Reason: v.Text}
 		if got := hex.EncodeToString(wire.AppendAnswer(nil, &answer)); got != v.Hex {
 			t.Errorf("%+v: got %s", v, got)
 		}

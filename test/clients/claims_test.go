@@ -58,8 +58,7 @@ func TestClientsWorkWithAHealthyCluster(t *testing.T) {
 	})
 
 	for language, command := range map[string][]string{
-		"TypeScript": {"npm", "--silent", "--prefix", "../../examples/typescript", "start", s.info},
-		"Python":     {"python3", "../../examples/python/main.py", s.info},
+		"Python": {"python3", "../../examples/python/main.py", s.info},
 	} {
 		t.Run("example in "+language, func(t *testing.T) {
 			var want string

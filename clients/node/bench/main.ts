@@ -1,0 +1,106 @@
+// Measures what a read costs this process, beside ioredis from Valkey, and what a lost node costs.
+//
+//   node --import tsx bench/main.ts cpu VALKEY_SERVER
+//   node --import tsx bench/main.ts faults COPIES
+import { setTimeout } from "node:timers/promises";
+import { Redis } from "ioredis";
+import type { Cache } from "../src/index.js";
+import { eventually, retried, Sandbox } from "../test/sandbox.js";
+
+const ROWS = 2000;
+const box = new Sandbox();
+/** A few keys are far busier than the rest. */
+const randomId = () => Math.floor(ROWS ** Math.random()) - 1;
+const median = (values: number[]) => values.toSorted((a, b) => a - b)[values.length >> 1] ?? NaN;
+
+type Read = (id: number) => Promise<unknown>;
+
+async function fill(cache: Cache): Promise<string[]> {
+  await box.pool().query("INSERT INTO trips SELECT id, repeat(md5(id::text), 12) FROM generate_series(0, $1::int) id", [ROWS]);
+  const keys = Array.from({ length: ROWS }, (_, id) => `trips:${id}`);
+  return (await retried(() => cache.getMany(keys, { strict: true }))).map((row) => JSON.stringify(row));
+}
+
+async function check(read: Read, id: number): Promise<void> {
+  if (((await read(id)) as { id: number }).id !== id) throw new Error(`the wrong row for ${id}`);
+}
+
+/** Returns the microseconds of CPU for each read. */
+async function cost(read: Read, callers: number, pauseMs: number): Promise<number> {
+  const [before, end] = [process.cpuUsage(), performance.now() + 1500];
+  let reads = 0;
+  const call = async () => {
+    for (; performance.now() < end; reads++) {
+      await check(read, randomId());
+      if (pauseMs) await setTimeout(pauseMs);
+    }
+  };
+  await Promise.all(Array.from({ length: callers }, call));
+  const { user, system } = process.cpuUsage(before);
+  return (user + system) / reads;
+}
+
+async function cpu(valkeyServer: string): Promise<void> {
+  await box.start("--shards", "1", "--nodes", "3");
+  const cache = await box.connect();
+  const rows = await fill(cache);
+  const port = Number(process.env.VALKEY_PORT ?? 6390);
+  box.spawn(valkeyServer, "--port", String(port), "--bind", "127.0.0.1", "--save", "", "--dir", box.dir);
+  const [plain, batching] = [false, true].map((enableAutoPipelining) => new Redis(port, "127.0.0.1", { enableAutoPipelining }).on("error", () => undefined)) as [Redis, Redis];
+  box.defer(() => [plain, batching].forEach((redis) => redis.disconnect()));
+  await plain.mset(rows.flatMap((row, id) => [`trips:${id}`, row]));
+
+  const viaRedis = (redis: Redis) => async (id: number) => JSON.parse((await redis.get(`trips:${id}`)) ?? "null") as unknown;
+  const readers: Record<string, Read> = { freshet: (id) => cache.get(`trips:${id}`), ioredis: viaRedis(plain), "ioredis, pipelining": viaRedis(batching) };
+  // Sessions come last, since AsyncLocalStorage then slows every promise of the process.
+  for (const inSession of [false, true]) {
+    for (const [callers, pauseMs] of [[1, 5], [1, 0], [16, 0], [256, 0]] as const) {
+      const costs = Object.keys(readers).map((): number[] => []);
+      for (let round = 0; round < 6; round++) {
+        for (const [i, read] of Object.values(readers).entries()) {
+          const measure = () => cost(read, callers, pauseMs);
+          costs[i]?.push(await (inSession && i === 0 ? cache.session(measure) : measure()));
+        }
+      }
+      const cells = Object.keys(readers).map((name, i) => {
+        const warm = costs[i]?.slice(1) ?? [];
+        return `${name} ${median(warm).toFixed(1)} (${Math.min(...warm).toFixed(1)} to ${Math.max(...warm).toFixed(1)})`;
+      });
+      console.log(`${inSession ? "session" : "plain"}, ${callers} callers, ${pauseMs} ms apart: ${cells.join("; ")}`);
+    }
+  }
+}
+
+/** Reads 5,000 keys a second, and returns the seconds' worth that had no answer within 10 ms of being due. */
+async function lostSeconds(read: Read, during: () => Promise<unknown>): Promise<string> {
+  const PER_MS = 5;
+  const reads: Promise<unknown>[] = [];
+  let [late, failed] = [0, 0];
+  const began = performance.now();
+  const timer = setInterval(() => {
+    for (let due; (due = began + reads.length / PER_MS) < performance.now(); ) {
+      const limit = due + 10;
+      reads.push(check(read, randomId()).then(() => (late += Number(performance.now() > limit)), () => failed++));
+    }
+  }, 1);
+  await during();
+  clearInterval(timer);
+  await Promise.all(reads);
+  return `${((late + failed) / PER_MS / 1000).toFixed(3)} s lost of ${(reads.length / PER_MS / 1000).toFixed(0)}, ${failed} failed`;
+}
+
+async function faults(copies: string): Promise<void> {
+  await box.start("--shards", "1", "--nodes", "3", "--zones", "3", "--copies", copies);
+  const cache = await box.connect({ zone: "z0", timeoutMs: 1000 });
+  await fill(cache);
+  const read: Read = (id) => cache.get(`trips:${id}`);
+  await eventually("reads work", () => check(read, 1).then(() => true, () => false));
+  await lostSeconds(read, () => setTimeout(5000));
+  console.log(`no fault: ${await lostSeconds(read, () => setTimeout(15_000))}`);
+  for (const fault of ["node_pause, for_s: 5", "node_kill, for_s: 5", "node_partition, from: [store, nodes, coordinator], for_s: 5", "node_restart"]) {
+    console.log(`${fault}: ${await lostSeconds(read, () => box.fault(`{node: 0, do: ${fault}}`).then(() => setTimeout(10_000)))}`);
+  }
+}
+
+const [what, argument] = process.argv.slice(2);
+await (what === "cpu" ? cpu(argument ?? "valkey-server") : faults(argument ?? "all")).finally(() => box.close());

@@ -1,0 +1,259 @@
+// Gives sessions the tokens of their writes through node-postgres.
+//
+// The application's statements are passed on as they are, and each gets its own result or error, whatever becomes of the token.
+// A token is asked for only on a connection that has no transaction and nothing queued, where a failure can harm nothing.
+// A session that cannot have one gets the strict part.
+
+import { AsyncResource } from "node:async_hooks";
+import type { EventEmitter } from "node:events";
+import { isFromPrisma, unwatched, watchWaking } from "./prisma.js";
+import { current } from "./session.js";
+import { mayCommit, mayWrite } from "./statements.js";
+import type { Tokens } from "./tokens.js";
+
+const TOKEN = "SELECT freshet.token()";
+/** Under synchronous_commit = off, this waits until the commit is durable. No read would show it sooner. */
+const DURABLE_TOKEN = `SET LOCAL synchronous_commit = on; ${TOKEN}`;
+const asText = { getTypeParser: () => String };
+
+export interface WrapOptions {
+  /** How long a statement's result may wait for its token. */
+  timeoutMs: number;
+  /** Called when a session has been given a token. */
+  grown: (tokens: Tokens) => void;
+  onNoToken: ((reason: Error) => void) | undefined;
+}
+
+// These describe as much of node-postgres as is used, so that the package does not depend on it.
+
+interface Result {
+  command: string | null;
+  rows: string[][];
+}
+type Callback = (error: Error | null | undefined, result?: Result | Result[]) => void;
+
+interface Config {
+  text?: string | undefined;
+  values?: unknown;
+  rowMode?: unknown;
+  types?: unknown;
+  callback?: unknown;
+}
+
+/** A query that drives the connection itself, such as a cursor or a COPY. */
+interface Submittable extends Config {
+  submit: unknown;
+  cursor?: Config;
+  handleError: (...args: unknown[]) => unknown;
+  handleReadyForQuery: (...args: unknown[]) => unknown;
+}
+
+interface Client extends EventEmitter {
+  connection: EventEmitter;
+  processID: number | null;
+  query: (config: unknown, values?: unknown, callback?: unknown) => unknown;
+}
+
+interface Pool extends EventEmitter {
+  Client: { prototype: object };
+  connect: (callback?: (error: Error | undefined, client?: Client, release?: unknown) => void) => unknown;
+}
+
+const wrapped = new WeakSet<object>();
+
+export function wrap(target: object, options: WrapOptions): void {
+  const isPool = "totalCount" in target && "Client" in target;
+  if (!("getStartupConf" in (isPool ? (target as unknown as Pool).Client.prototype : target))) {
+    throw new TypeError("freshet: wrap takes a Pool or a Client of node-postgres, and not of pg-native");
+  }
+  if (wrapped.has(target)) return;
+  wrapped.add(target);
+  if (isPool) wrapPool(target as unknown as Pool, options);
+  else new Connection(target as unknown as Client, options).install();
+}
+
+function wrapPool(pool: Pool, options: WrapOptions): void {
+  const connect = pool.connect.bind(pool);
+  pool.prependListener("acquire", (client: Client) => wrap(client, options));
+  // The pool calls back in the context of whoever released a connection, and its query method goes on from there.
+  pool.connect = (callback) => {
+    if (!callback) return promised<Client>((done) => pool.connect(done));
+    const bound = AsyncResource.bind(callback);
+    return connect((...args) => unwatched(() => bound(...args)));
+  };
+}
+
+async function promised<T>(start: (done: (error: Error | null | undefined, value?: T) => void) => void): Promise<T | undefined> {
+  try {
+    return await new Promise((resolve, reject) => start((error, value) => (error ? reject(error) : resolve(value))));
+  } catch (error) {
+    if (error instanceof Error) Error.captureStackTrace(error); // As node-postgres does, so that the stack leads to the application.
+    throw error;
+  }
+}
+
+interface Statement {
+  readonly config: Config;
+  readonly session: Tokens | undefined;
+  ended: boolean;
+}
+
+/** Undefined stands for code that has no session. */
+type Writers = Set<Tokens | undefined>;
+
+class Connection {
+  private readonly send: Client["query"];
+  /** What the last ReadyForQuery said. */
+  private inTransaction = false;
+  /** Who may have written in the open transaction, and in the one which that ReadyForQuery ended. */
+  private writers: Writers = new Set();
+  private lastWriters: Writers = new Set();
+  /** Statements that are queued or running, ours included. */
+  private running = 0;
+  private pooled: boolean | undefined;
+  private tokenQuery = TOKEN;
+  /** Ends the wait for a token, if there is one. */
+  private giveUp: ((reason: Error) => void) | undefined;
+
+  constructor(
+    private readonly client: Client,
+    private readonly options: WrapOptions,
+  ) {
+    this.send = client.query.bind(client);
+  }
+
+  install(): void {
+    const { client } = this;
+    const emit = client.emit.bind(client);
+    client.query = (config, values, callback) => this.query(config, values, callback);
+    client.emit = (event: string | symbol, ...args: unknown[]) => {
+      // A pool fails its query when the connection does. That query has committed, so its result must get there first.
+      if (event === "error") this.giveUp?.(args[0] as Error);
+      // Events would otherwise belong to the session that happened to open the connection.
+      return current.run(undefined, emit, event, ...args);
+    };
+    client.connection.prependListener("readyForQuery", ({ status }: { status: string }) => {
+      this.inTransaction = status !== "I";
+      if (!this.inTransaction) [this.lastWriters, this.writers] = [this.writers, new Set()];
+    });
+  }
+
+  private query(given: unknown, values: unknown, callback: unknown): unknown {
+    if (typeof given !== "string" && (typeof given !== "object" || given === null)) return this.send(given, values, callback);
+    const original: Config = typeof given === "string" ? { text: given } : given;
+    if ("submit" in original && typeof original.submit === "function") return this.submit(original as Submittable, values, callback);
+
+    if (typeof values === "function") [values, callback] = [undefined, callback ?? values];
+    callback ??= original.callback;
+    if (callback && typeof callback !== "function") return this.send(given, values, callback);
+    // An older driver stores our callback in the object, which the application may use again. Its fields can be getters.
+    const config = Object.create(Object.getPrototypeOf(original) as object | null, Object.getOwnPropertyDescriptors(original)) as Config;
+    if (callback) return this.run(config, values, AsyncResource.bind(callback as Callback));
+    return promised((done) => this.run(config, values, done));
+  }
+
+  /** Every statement but a Submittable goes to the driver here, so this is the place to send anything ahead of an explicit COMMIT. */
+  private run(config: Config, values: unknown, done: Callback): void {
+    const statement: Statement = { config, session: current.getStore(), ended: false };
+    this.send(config, values, ((error, result) => {
+      const writers = this.end(statement, error ? undefined : [result ?? []].flat());
+      const deliver = () => done(error, result);
+      if (!writers) deliver();
+      else if (error || writers.length === 0) this.finish(config, writers, undefined, deliver);
+      else this.awaitToken((token) => this.finish(config, writers, token, deliver));
+    }) satisfies Callback);
+    this.running++;
+  }
+
+  /** A Submittable tells of its own end, which cannot wait for a token. */
+  private submit(query: Submittable, values: unknown, callback: unknown): unknown {
+    const statement: Statement = { config: { text: query.text ?? query.cursor?.text }, session: current.getStore(), ended: false };
+    for (const name of ["handleError", "handleReadyForQuery"] as const) {
+      const handle = AsyncResource.bind(query[name].bind(query));
+      query[name] = (...args) => {
+        const writers = this.end(statement, name === "handleError" ? undefined : []);
+        for (const tokens of writers ?? []) tokens.addStrictPart();
+        return handle(...args);
+      };
+    }
+    const result = this.send(query, values, callback);
+    this.running++;
+    return result;
+  }
+
+  /** Notes the end of a statement, which has no results if it failed. If it may have committed a write, this returns the sessions that wrote. */
+  private end(statement: Statement, results: Result[] | undefined): Tokens[] | undefined {
+    if (statement.ended) return undefined;
+    statement.ended = true;
+    this.running--;
+    const { config, session } = statement;
+    // An error comes before its ReadyForQuery, and a result just after.
+    const writers = results && !this.inTransaction ? this.lastWriters : this.writers;
+    if (mayWrite(config.text)) writers.add(session);
+
+    const rolledBack = results?.length === 1 && results[0]?.command === "ROLLBACK";
+    const saysCommit = results?.length ? results.some(({ command }) => command === "COMMIT") : mayCommit(config.text);
+    if (writers.size === 0 || rolledBack || (this.inTransaction && !saysCommit)) return undefined;
+    // Prisma may have run a transaction's earlier statements in a stranger's context.
+    return (isFromPrisma(config) ? [session] : [...writers]).filter((tokens) => tokens !== undefined);
+  }
+
+  private finish(config: Config, writers: Tokens[], token: string | undefined, deliver: () => void): void {
+    const give = (tokens: Tokens) => {
+      if (token === undefined) return tokens.addStrictPart();
+      tokens.add(token);
+      this.options.grown(tokens);
+    };
+    writers.forEach(give);
+    if (isFromPrisma(config)) watchWaking(deliver, give);
+    else deliver();
+  }
+
+  /** Calls back exactly once, with a token for all that this connection has committed, or with none. */
+  private awaitToken(done: (token: string | undefined) => void): void {
+    let waiting = true;
+    const end = (outcome: string | Error) => {
+      if (!waiting) return;
+      waiting = false;
+      clearTimeout(timer);
+      if (this.giveUp === end) this.giveUp = undefined;
+      const { onNoToken } = this.options;
+      if (typeof outcome !== "string" && onNoToken) current.run(undefined, setImmediate, () => onNoToken(outcome));
+      done(typeof outcome === "string" ? outcome : undefined);
+    };
+    const timer = setTimeout(() => end(new Error("the token did not come in time")), this.options.timeoutMs);
+    this.giveUp ??= end;
+    this.takeToken(end);
+  }
+
+  private takeToken(done: (outcome: string | Error) => void): void {
+    if (this.pooled === undefined) {
+      // A pooler makes up the process id that it tells its clients.
+      return this.ask("SELECT pg_catalog.pg_backend_pid()", (pid) => {
+        if (pid instanceof Error) return done(pid);
+        this.pooled = Number(pid) !== this.client.processID;
+        this.takeToken(done);
+      });
+    }
+    if (this.pooled) return done(new Error("a pooler may send the next query to another server than the one that committed"));
+    this.ask(this.tokenQuery, (outcome) => {
+      const commitWasWeak = outcome instanceof Error && outcome.message.includes("synchronous_commit");
+      if (!commitWasWeak || this.tokenQuery === DURABLE_TOKEN) return done(outcome);
+      this.tokenQuery = DURABLE_TOKEN;
+      this.takeToken(done);
+    });
+  }
+
+  /** Runs a query of our own, which has one value. */
+  private ask(text: string, done: (outcome: string | Error) => void): void {
+    if (this.inTransaction || this.running > 0) return done(new Error("the connection has gone on to other statements"));
+    const statement: Statement = { config: {}, session: undefined, ended: false };
+    this.running++;
+    this.send({ text, rowMode: "array", types: asText }, undefined, ((error, result) => {
+      if (statement.ended) return;
+      statement.ended = true;
+      this.running--;
+      done(error ?? [result ?? []].flat().at(-1)?.rows[0]?.[0] ?? new Error(`${text} gave no value`));
+    }) satisfies Callback);
+  }
+}

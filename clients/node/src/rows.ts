@@ -1,0 +1,68 @@
+import { FreshetError } from "./errors.js";
+
+/** A row. Integers past 2^53 are bigints, and a bytea is a Buffer. Numerics and times are strings, which lose no digit. */
+export type Row = Record<string, unknown>;
+
+/** A node's description of a table, a composite or a column. An array is described as its elements are. */
+export interface ColumnType {
+  kinds?: number;
+  members?: Record<string, ColumnType>;
+}
+
+const BYTEA = 2;
+
+/** Returns only the parts of a type that lead to a bytea, or undefined if it has none. */
+export function byteaColumns({ kinds = 0, members = {} }: ColumnType): ColumnType | undefined {
+  const leading = Object.entries(members).flatMap(([name, member]) => {
+    const kept = byteaColumns(member);
+    return kept ? [[name, kept] as const] : [];
+  });
+  return kinds & BYTEA || leading.length > 0 ? { kinds, members: Object.fromEntries(leading) } : undefined;
+}
+
+export function parseRow(json: string, bytea: ColumnType | undefined): unknown {
+  let row: unknown = JSON.parse(json);
+  if (hasRounded(row)) row = withBigints(row, JSON.parse(json.replace(stringOrNumber, quoteIfRounded)));
+  return bytea ? withBuffers(row, bytea) : row;
+}
+
+const stringOrNumber = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+const quoteIfRounded = (text: string) => (/^-?\d+$/.test(text) && !Number.isSafeInteger(Number(text)) ? `"${text}"` : text);
+const isContainer = (value: unknown): value is Row => typeof value === "object" && value !== null;
+
+function hasRounded(value: unknown): boolean {
+  if (typeof value === "number") return Math.abs(value) > Number.MAX_SAFE_INTEGER;
+  if (isContainer(value)) for (const name in value) if (hasRounded(value[name])) return true;
+  return false;
+}
+
+/** Mends a parsed row from a second parse, in which the integers that JSON.parse rounds were strings. */
+function withBigints(value: unknown, quoted: unknown): unknown {
+  if (typeof value === "number" && typeof quoted === "string") return BigInt(quoted);
+  if (isContainer(value) && isContainer(quoted)) for (const name in value) value[name] = withBigints(value[name], quoted[name]);
+  return value;
+}
+
+function withBuffers(value: unknown, { kinds = 0, members = {} }: ColumnType): unknown {
+  if (typeof value === "string" && kinds & BYTEA) {
+    if (kinds !== BYTEA) throw new FreshetError("refused", "a column is changing to or from bytea, or is that on only some shards");
+    return Buffer.from(value, "base64");
+  }
+  if (Array.isArray(value)) return value.map((element) => withBuffers(element, { kinds, members }));
+  if (isContainer(value)) {
+    for (const [name, member] of Object.entries(members)) if (Object.hasOwn(value, name)) value[name] = withBuffers(value[name], member);
+  }
+  return value;
+}
+
+/** Spells a key: `key("stops", 7, 42n)` is `"stops:7:42"`. A Date stands for a timestamptz. */
+export function key(table: string, ...values: (string | number | bigint | Date | Uint8Array)[]): string {
+  const texts = values.map((value) => {
+    if (value instanceof Date) return value.toISOString().replace(/\.?0*Z$/, "Z");
+    if (value instanceof Uint8Array) return Buffer.from(value).toString("hex");
+    const exact = typeof value === "string" || typeof value === "bigint" || Number.isSafeInteger(value);
+    if (!exact) throw new FreshetError("invalid", `${String(value)} cannot be part of a key; an integer past 2^53 must be a bigint or a string`);
+    return String(value);
+  });
+  return [table, ...(texts.length > 1 ? texts.map((text) => text.replaceAll("%", "%25").replaceAll(":", "%3A")) : texts)].join(":");
+}

@@ -1,0 +1,24 @@
+// PostgreSQL does not tell a client whether a statement wrote: a SELECT may call a function that does.
+// So every statement counts as a write, unless its text plainly is none. A mistake the other way only costs a token.
+
+const readingStart = /^[\s(]*(?:select|with|values|table|show|begin|start|commit|end|rollback|abort|savepoint|release|set|reset)\b/i;
+/** Words that write, a second statement, a call into some schema, and comments, which could hide a call. */
+const writingSign = /\b(?:insert|update|delete|merge|into|prepared)\b|;\s*\S|\.\s*\w+\s*\(|--|\/\*/i;
+/** The name before an opening bracket. */
+const calledName = /(?<![\w$"\u0080-\uffff])([\w$"\u0080-\uffff]+)\s*\(/g;
+
+/** Keywords and built-in functions that may stand before a bracket in a read. */
+const harmless = new Set(
+  `select from where and or not in any all some exists on using join lateral as by having values when then else case between like ilike
+  union intersect except distinct over filter limit offset array row cast extract coalesce nullif greatest least materialized
+  count sum avg min max now lower upper length abs round concat substring date_trunc unnest array_agg string_agg row_number rank
+  to_json to_jsonb row_to_json json_agg jsonb_agg json_build_object jsonb_build_object json_build_array jsonb_build_array`.split(/\s+/),
+);
+
+export function mayWrite(sql: string | undefined): boolean {
+  if (sql === undefined || !readingStart.test(sql) || writingSign.test(sql)) return true;
+  for (const [, name = ""] of sql.matchAll(calledName)) if (!harmless.has(name.toLowerCase())) return true;
+  return false;
+}
+
+export const mayCommit = (sql: string | undefined): boolean => sql === undefined || /\b(?:commit|end)\b/i.test(sql);

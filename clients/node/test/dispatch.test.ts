@@ -1,0 +1,105 @@
+import assert from "node:assert/strict";
+import net from "node:net";
+import { test, type TestContext } from "node:test";
+import { connect } from "../src/index.js";
+import { Mode, Status } from "../src/wire.js";
+import { FakeNode } from "./fake.js";
+import { eventually, PATIENCE_MS } from "./sandbox.js";
+
+/** Two nodes, of which the cache prefers the first. */
+async function pair(t: TestContext) {
+  const [near, far] = [await new FakeNode("near").start(t), await new FakeNode("far").start(t)];
+  const cache = await connect({ addrs: [far.addr, near.addr], zone: "near", timeoutMs: PATIENCE_MS });
+  t.after(() => cache.close());
+  await eventually("the near node answers", async () => (await cache.get("t:1"))?.from === "near");
+  return { near, far, cache };
+}
+
+const troubles: Record<string, (node: FakeNode) => void> = {
+  "is frozen": (node) => (node.frozen = true),
+  "holds it": (node) => (node.reply = () => "hold"),
+  "refuses it": (node) => (node.reply = () => ({ status: Status.Refused, text: "no proof" })),
+  "has given up its slot": (node) => (node.reply = () => ({ status: Status.Elsewhere })),
+  "dies with it": (node) => (node.reply = () => (node.hangUp(), "hold")),
+};
+for (const [name, trouble] of Object.entries(troubles)) {
+  test(`a read goes to another node when the first ${name}`, async (t) => {
+    const { near, cache } = await pair(t);
+    trouble(near);
+    assert.deepEqual(await cache.get("t:1"), { from: "far" });
+  });
+}
+
+test("new reads avoid a frozen node", async (t) => {
+  const { near, far, cache } = await pair(t);
+  near.frozen = true;
+  await cache.get("t:1");
+  far.asked.length = 0;
+  const writes = t.mock.method(net.Socket.prototype, "write");
+  await Promise.all(Array.from({ length: 100 }, (_, id) => cache.get(`t:${id}`)));
+  const gets = writes.mock.calls.filter((call) => String(call.arguments[0]).includes("t:"));
+  assert.deepEqual(gets.map((call) => `127.0.0.1:${(call.this as net.Socket).remotePort}`), [far.addr], "they share one write, too");
+  assert.equal(far.asked.length, 100);
+});
+
+test("a refusal has its reason, and is asked of each node once", async (t) => {
+  const { near, far, cache } = await pair(t);
+  near.reply = far.reply = () => ({ status: Status.Refused, text: "shard 3 is at its limit" });
+  await assert.rejects(cache.get("t:2"), { name: "FreshetError", code: "refused", retryable: true, key: "t:2", reason: "shard 3 is at its limit" });
+  for (const { asked } of [near, far]) assert.ok(asked.filter(({ key }) => key === "t:2").length <= 1);
+});
+
+test("a read ends at its deadline, or when the cache is closed", async (t) => {
+  const { near, far, cache } = await pair(t);
+  near.frozen = far.frozen = true;
+  await assert.rejects(cache.get("t:1", { timeoutMs: 20 }), { code: "unavailable", retryable: true });
+  const waiting = cache.get("t:1");
+  cache.close();
+  await assert.rejects(waiting, { code: "closed", retryable: false });
+  await assert.rejects(cache.get("t:1"), { code: "closed" });
+});
+
+test("an answer is not taken from a node whose clock has stood still", async (t) => {
+  const { near, cache } = await pair(t);
+  near.lostMs = 100_000;
+  near.reply = () => ({ status: Status.Found, text: '{"from":"the past"}', freshMs: 0 });
+  assert.deepEqual(await cache.get("t:1"), { from: "far" });
+});
+
+test("another key's refusal does not hide a lost write", async (t) => {
+  const { near, far, cache } = await pair(t);
+  near.reply = far.reply = ({ key }) => ({ status: key === "t:lost" ? Status.Lost : Status.Invalid });
+  await cache.session(async (session) => {
+    session.add("f1.0.1.1.1");
+    await assert.rejects(cache.getMany(["x".repeat(2000), "t:lost"]), { code: "write_lost", retryable: false });
+    assert.equal(session.token, "");
+  });
+});
+
+test("a strict read and a session's read say so", async (t) => {
+  const { near, far, cache } = await pair(t);
+  await cache.get("t:strict", { strict: true });
+  await cache.session(() => cache.get("t:own"), "f1.0.1.1.1");
+  const asked = (wanted: string) => [...near.asked, ...far.asked].find(({ key }) => key === wanted);
+  assert.equal(asked("t:strict")?.mode, Mode.Strict);
+  assert.deepEqual(asked("t:own"), { mode: Mode.Session, key: "t:own", token: "f1.0.1.1.1" });
+});
+
+test("an address that passes to another cluster is not read from", async (t) => {
+  const node = await new FakeNode("a").start(t);
+  const cache = await connect({ addrs: [node.addr] });
+  t.after(() => cache.close());
+  node.cluster = "2";
+  node.hangUp();
+  await eventually("the stranger is named", async () => /another cluster/.test(await cache.get("t:1", { timeoutMs: 50 }).then(() => assert.fail("it was read"), String)));
+});
+
+test("connecting says what is wrong", async (t) => {
+  await assert.rejects(connect({ addrs: ["redis://127.0.0.1"] }), { code: "invalid", message: /host:port/ });
+  const node = await new FakeNode("a").start(t);
+  await assert.rejects(connect({ addrs: [node.addr], timeoutMs: NaN }), { code: "invalid", message: /timeoutMs/ });
+  const old = net.createServer((socket) => socket.resume().end("-NOPROTO this node speaks version 1\r\n"));
+  await new Promise<void>((listening) => old.listen(0, "127.0.0.1", listening));
+  t.after(() => old.close());
+  await assert.rejects(connect({ addrs: [`127.0.0.1:${(old.address() as net.AddressInfo).port}`] }), { code: "invalid", message: /upgrade the nodes/ });
+});

@@ -1,0 +1,79 @@
+import { once } from "node:events";
+import net from "node:net";
+import type { TestContext } from "node:test";
+import { Inbox, Kind, Mode, Status } from "../src/wire.js";
+
+export interface Asked {
+  mode: Mode;
+  key: string;
+  token: string;
+}
+/** "hold" replies that the read is pending, and never answers. */
+export type Reply = { status: Status; text?: string; token?: string; freshMs?: number } | "hold";
+
+function frame(kind: Kind, ...pieces: (Buffer | string)[]): Buffer {
+  const bytes = Buffer.concat([Buffer.of(0, 0, 0, 0, kind), ...pieces.map((piece) => Buffer.from(piece))]);
+  bytes.writeUInt32LE(bytes.length - 4);
+  return bytes;
+}
+
+/** A node that holds every key and answers by a script, for what a real one cannot be made to do on cue. */
+export class FakeNode {
+  readonly asked: Asked[] = [];
+  reply: (asked: Asked) => Reply = () => ({ status: Status.Found, text: JSON.stringify({ from: this.zone }) });
+  frozen = false;
+  lostMs = 0;
+  cluster = "1";
+  addr = "";
+  private readonly sockets = new Set<net.Socket>();
+
+  constructor(readonly zone: string) {}
+
+  async start(t: TestContext): Promise<this> {
+    const server = net.createServer((socket) => this.serve(socket)).listen(0, "127.0.0.1");
+    await once(server, "listening");
+    this.addr = `127.0.0.1:${(server.address() as net.AddressInfo).port}`;
+    t.after(() => {
+      server.close();
+      this.hangUp();
+    });
+    return this;
+  }
+
+  hangUp(): void {
+    for (const socket of this.sockets) socket.destroy();
+  }
+
+  private serve(socket: net.Socket): void {
+    this.sockets.add(socket.on("error", () => undefined));
+    let first = true;
+    const inbox = new Inbox((kind, data, start, end) => {
+      if (this.frozen) return;
+      const clock = Buffer.alloc(first ? 16 : 8);
+      clock.writeBigInt64LE(BigInt(Math.round((performance.now() + 1e6 - this.lostMs) * 1e6)));
+      if (first) clock.writeBigInt64LE(BigInt(Date.now()) * 1_000_000n, 8);
+      first = false;
+      socket.write(Buffer.concat([frame(Kind.Clock, clock), kind === Kind.Ping ? frame(Kind.Pong) : this.answer(data.subarray(start, end))]));
+    });
+    socket.once("data", () => {
+      const ranges = Buffer.alloc(128, 255).toString("base64");
+      const holding = { name: this.zone, zone: this.zone, group: 0, ranges, addrs: [], cluster: this.cluster, databases: [this.cluster] };
+      socket.write(Buffer.concat([Buffer.from("+OK read\r\n"), frame(Kind.Holding, JSON.stringify(holding))]));
+      socket.on("data", (data) => inbox.push(data));
+    });
+  }
+
+  private answer(get: Buffer): Buffer {
+    const [code, keyEnd] = [get.readUInt8(4), 9 + get.readUInt16LE(7)];
+    const asked = { mode: code & 7, key: get.toString("utf8", 9, keyEnd), token: get.toString("latin1", keyEnd, get.length - (code & 0x40 ? 2 : 0)) };
+    this.asked.push(asked);
+    const reply = this.reply(asked);
+    if (reply === "hold") return frame(Kind.Pending, get.subarray(0, 4));
+    const { status, text = "", token = "", freshMs = 1900 } = reply;
+    const head = Buffer.from(get.subarray(0, 9));
+    head[4] = status;
+    head.writeUInt16LE(freshMs, 5);
+    head.writeUInt16LE(token.length, 7);
+    return frame(Kind.Answer, head, token, text);
+  }
+}

@@ -1,0 +1,191 @@
+import assert from "node:assert/strict";
+import { AsyncLocalStorage } from "node:async_hooks";
+import { chmodSync, existsSync, writeFileSync } from "node:fs";
+import { delimiter, join } from "node:path";
+import { after, before, test } from "node:test";
+import { PrismaPg } from "@prisma/adapter-pg";
+import pg from "pg";
+import Cursor from "pg-cursor";
+import type { Cache } from "../src/index.js";
+import { PrismaClient } from "./prisma/client/client.js";
+import { eventually, PUT, Sandbox, statusOf } from "./sandbox.js";
+
+const box = new Sandbox();
+let cache: Cache;
+let pool: pg.Pool;
+let plain: pg.Pool;
+let prisma: PrismaClient;
+before(async () => {
+  await box.start("--shards", "1", "--nodes", "2");
+  cache = await box.connect();
+  [pool, plain] = [cache.wrap(box.pool({ max: 2 })), box.pool()];
+  prisma = new PrismaClient({ adapter: new PrismaPg(cache.wrap(box.pool({ max: 2 }))), transactionOptions: { maxWait: 60_000, timeout: 60_000 } });
+  await box.delayStream();
+});
+after(() => box.close());
+
+const STRICT = /^f1\.65535\.[^,]*$/;
+const REAL = /^f1\.0\.[^,]*$/;
+const outside = AsyncLocalStorage.snapshot();
+let lastId = 0;
+
+/** Returns a trip that the nodes have cached, so that a read with no token would miss its next write. */
+async function cachedTrip(): Promise<number> {
+  const id = ++lastId;
+  await plain.query(PUT, [id, "old"]);
+  await eventually("the trip is cached", async () => (await cache.get(`trips:${id}`, { strict: true }).catch(() => null))?.status === "old");
+  return id;
+}
+
+async function seesItsWrite(token: RegExp, write: (id: number) => Promise<unknown>): Promise<void> {
+  const id = await cachedTrip();
+  await cache.session(async (session) => {
+    await write(id);
+    assert.match(session.token, token);
+    assert.equal(await statusOf(cache, id), "new");
+  });
+}
+
+async function onClient(...statements: string[]): Promise<void> {
+  const client = await pool.connect();
+  try {
+    for (const statement of statements) await client.query(statement);
+  } finally {
+    client.release();
+  }
+}
+
+const update = (id: number) => `UPDATE trips SET status = 'new' WHERE id = ${id}`;
+const viaPrisma = (id: number) => ({ where: { id }, data: { status: "new" } });
+
+const withTokens: Record<string, (id: number) => Promise<unknown>> = {
+  "a statement with parameters": (id) => pool.query(PUT, [id, "new"]),
+  "a named statement": (id) => pool.query(Object.freeze({ name: "put", text: PUT, values: [id, "new"] })),
+  "a callback": (id) => new Promise((done) => pool.query(update(id), done)),
+  "a function": (id) => pool.query("SELECT put($1, 'new')", [id]),
+  "a WITH": (id) => pool.query(`WITH t AS (${update(id)} RETURNING id) SELECT * FROM t`),
+  "a script": (id) => pool.query(`BEGIN; ${update(id)}; COMMIT; SELECT 1`),
+  "a transaction": (id) => onClient("BEGIN", update(id), "SAVEPOINT a", "ROLLBACK TO a", "END"),
+  "synchronous_commit = off": (id) => cache.wrap(box.pool({ options: "-c synchronous_commit=off" })).query(update(id)),
+  "Prisma's update": (id) => prisma.trip.update(viaPrisma(id)),
+  "Prisma's batch": (id) => prisma.$transaction([prisma.trip.update(viaPrisma(id)), prisma.trip.count()]),
+  "Prisma's interactive transaction": (id) => prisma.$transaction((tx) => tx.trip.update(viaPrisma(id))),
+};
+for (const [name, write] of Object.entries(withTokens)) test(`a session sees its write through ${name}`, () => seesItsWrite(REAL, write));
+
+const withoutTokens: Record<string, (id: number) => Promise<unknown>> = {
+  "a procedure that commits and then fails": (id) => assert.rejects(pool.query(`CALL put_and_fail(${id}, 'new')`), /too late/),
+  "COMMIT AND CHAIN": (id) => onClient("BEGIN", update(id), "COMMIT AND CHAIN", "SELECT 1", "ROLLBACK"),
+  "a statement that has a transaction queued behind it": async (id) => {
+    const client = await pool.connect();
+    await Promise.all([client.query(update(id)), client.query("BEGIN; INSERT INTO uncached DEFAULT VALUES")]);
+    await client.query("SELECT 1; SAVEPOINT a"); // This fails if the transaction has.
+    await client.query("ROLLBACK");
+    client.release();
+  },
+  "a cursor": async (id) => {
+    const client = await pool.connect();
+    const cursor = client.query(new Cursor(`${update(id)} RETURNING status`));
+    assert.deepEqual(await cursor.read(10), [{ status: "new" }]);
+    await cursor.close();
+    await client.query("SELECT 1");
+    client.release();
+  },
+  "a role that may not take tokens": async (id) => {
+    await plain.query("CREATE ROLE writer; GRANT ALL ON trips TO writer; REVOKE EXECUTE ON FUNCTION freshet.token FROM PUBLIC");
+    await cache.wrap(box.pool({ options: "-c role=writer" })).query(update(id));
+  },
+};
+for (const [name, write] of Object.entries(withoutTokens)) test(`a session reads strictly after ${name}`, () => seesItsWrite(STRICT, write));
+
+for (const [name, fault] of Object.entries({ dies: (stream: { destroy(): void }) => stream.destroy(), hangs: (stream: { pause(): void }) => stream.pause() })) {
+  test(`a write succeeds though its connection ${name} before the token comes`, async () => {
+    const reasons: Error[] = [];
+    const hasty = await box.connect({ timeoutMs: 100, onNoToken: (reason) => reasons.push(reason) });
+    const failing = hasty.wrap(box.pool({ max: 1 }));
+    failing.once("acquire", (client) => {
+      const { connection } = client as unknown as pg.Client;
+      connection.once("readyForQuery", () => fault(connection.stream));
+      box.defer(() => connection.stream.destroy());
+    });
+    await seesItsWrite(STRICT, async (id) => assert.equal((await failing.query(update(id))).rowCount, 1));
+    await eventually("the application is told", () => reasons.length === 1);
+  });
+}
+
+const pgbouncer = [...(process.env.PATH ?? "").split(delimiter), "/usr/sbin"].map((dir) => join(dir, "pgbouncer")).find(existsSync);
+test("a session reads strictly behind PgBouncer in transaction mode", { skip: !pgbouncer && !process.env.CI && "pgbouncer is not installed" }, async () => {
+  const { hostname, port, username, password, pathname } = new URL(box.dsn());
+  const [file, database] = [join(box.dir, "pgbouncer.ini"), pathname.slice(1)];
+  chmodSync(box.dir, 0o777); // PgBouncer will not run as root.
+  writeFileSync(file, `[databases]\n${database} = host=${hostname} port=${port} user=${username} password=${password}\n[pgbouncer]\npool_mode = transaction\nauth_type = any\nunix_socket_dir = ${box.dir}\n`);
+  box.spawn(pgbouncer ?? "pgbouncer", ...(process.getuid?.() === 0 ? ["-u", "nobody"] : []), file);
+  const pooled = cache.wrap(box.pool({ connectionString: undefined, host: box.dir, port: 6432, user: username, database }));
+  await eventually("PgBouncer answers", () => pooled.query("SELECT 1").catch(() => false));
+  await seesItsWrite(STRICT, (id) => pooled.query(update(id)));
+});
+
+test("statements give the same results and errors as without the wrapper", async () => {
+  const script = [
+    "TRUNCATE uncached RESTART IDENTITY", "VACUUM uncached", "UPDATE trips SET status = '' WHERE id = -1", "", "COMMIT",
+    "INSERT INTO uncached (code) VALUES (1) RETURNING *", "SELECT lastval()", "SHOW synchronous_commit",
+    "BEGIN", "INSERT INTO uncached (code) VALUES (1)", "COMMIT", "BEGIN", "SELECT 1 / 0", "COMMIT",
+    "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY", "SELECT count(*) FROM uncached", "COMMIT",
+    "CREATE INDEX CONCURRENTLY sample ON uncached (code)", "DROP INDEX sample; SELECT 2", "SET synchronous_commit = off", "DELETE FROM uncached",
+    "SHOW synchronous_commit", "SET default_transaction_read_only = on", "SELECT version() = ''", "DISCARD ALL", "nonsense",
+  ];
+  const outcomes = async (client: pg.Client) => {
+    const all: unknown[] = [];
+    client.on("notice", ({ message }) => all.push(message));
+    await client.connect();
+    const brief = (result: pg.QueryResult) => [result].flat().map(({ command, rowCount, rows }) => [command, rowCount, rows]);
+    for (const sql of script) all.push(await client.query(sql).then(brief, String));
+    await client.end();
+    return all;
+  };
+  assert.deepEqual(await cache.session(() => outcomes(cache.wrap(new pg.Client(box.dsn())))), await outcomes(new pg.Client(box.dsn())));
+});
+
+test("reads, rollbacks and code outside a session ask for no token", async () => {
+  await cache.session(async (session) => {
+    await onClient("SELECT count(*) FROM trips", "BEGIN", "SELECT 1", "COMMIT", "BEGIN", update(1), "ROLLBACK", "BEGIN", "COMMIT");
+    await prisma.trip.findMany();
+    assert.equal(session.token, "");
+  });
+  const client = await pool.connect();
+  const { rows } = await client.query<{ pid: number }>("INSERT INTO uncached DEFAULT VALUES RETURNING pg_backend_pid() AS pid");
+  const last = await plain.query<{ query: string }>("SELECT query FROM pg_stat_activity WHERE pid = $1", [rows[0]?.pid]);
+  client.release();
+  assert.match(last.rows[0]?.query ?? "", /^INSERT/);
+});
+
+const crowds: Record<string, [write: (id: number) => Promise<unknown>, read: () => Promise<unknown>]> = {
+  "a pool's query": [(id) => pool.query(update(id)), () => pool.query("SELECT 1")],
+  "callbacks": [
+    (id) => new Promise((done) => pool.query("SELECT 1", () => pool.query(update(id), done))),
+    () => new Promise((done) => pool.query("SELECT 1", () => pool.query("SELECT 2", done))),
+  ],
+  "Prisma's batches": [(id) => prisma.$transaction([prisma.trip.update(viaPrisma(id)), prisma.trip.count()]), () => prisma.trip.count()],
+  "Prisma's batches of one": [(id) => prisma.$transaction([prisma.trip.update(viaPrisma(id))]), () => prisma.trip.count()],
+  "Prisma's interactive transactions": [
+    (id) => prisma.$transaction((tx) => tx.trip.update(viaPrisma(id))),
+    () => prisma.$transaction((tx) => tx.trip.findUnique({ where: { id: 1 } })),
+  ],
+};
+for (const [name, [write, read]] of Object.entries(crowds)) {
+  test(`sessions that start in one tick and share connections keep their own tokens, with ${name}`, async () => {
+    const ids = await Promise.all(Array.from({ length: 10 }, cachedTrip));
+    const writer = (id: number) =>
+      cache.session(async (session) => {
+        await write(id);
+        assert.notEqual(session.token, "");
+        assert.equal(await statusOf(cache, id), "new");
+      });
+    const reader = () => cache.session(async (session) => (await read(), session));
+    const sessions = await Promise.all(ids.flatMap((id) => [writer(id), reader()]));
+    assert.deepEqual(sessions.flatMap((session) => (session ? [session.token] : [])), ids.map(() => ""));
+  });
+}
+
+test("a session sees a Prisma batch that ran in no session's context", () =>
+  seesItsWrite(STRICT, (id) => Promise.all([outside(() => prisma.trip.findUnique({ where: { id } }).then()), prisma.$transaction([prisma.trip.update(viaPrisma(id))])])));
