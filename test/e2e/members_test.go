@@ -39,7 +39,6 @@ func startSwap(t *testing.T) *swap {
 	w.divertReplica()
 	w.s.listed = w.all[:3]
 	w.waitFor(1, 2)
-	w.s.checkpoint()
 	c.plan(2)
 	direct, second := c.etcd, c.nodes[1]
 	c.nodes = c.nodes[:1]

@@ -8,17 +8,6 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
-// checkpoint shows keepers that start later that an idle primary's commits go by its present list of standbys.
-// A checkpoint's time is in whole seconds, so it may take more than one.
-func (s *shard) checkpoint() {
-	s.t.Helper()
-	eventually(s.t, func() error {
-		s.exec("CHECKPOINT")
-		shown := pgtest.Value[bool](s.t, s.Primary(), "SELECT checkpoint_time > pg_conf_load_time() FROM pg_control_checkpoint()")
-		return complain(shown, "no checkpoint is later than the reload")
-	})
-}
-
 func TestASynchronousReplicaOutOfReachCountsAsFarAsItHasConfirmed(t *testing.T) {
 	t.Parallel()
 	c := prepare(t, quorum)
@@ -53,7 +42,6 @@ func TestReadsGoOnWhileTheFirstOfTheListIsPassedOver(t *testing.T) {
 	s := c.shards[0]
 	primary, first, second := s.Members[0], s.Members[1], s.Members[2]
 	s.set(primary, "synchronous_standby_names", "FIRST 1 ("+first.Name+", "+second.Name+")")
-	s.checkpoint()
 	s.redirect(first, nil)
 	// It has connected under the first one's name, and has yet to ask for log.
 	pgtest.Connect(t, primary.DSN+"&replication=true&application_name="+first.Name)
@@ -71,7 +59,6 @@ func TestAStrictReadSeesNoCommitThatOnlyTheFormerSynchronousReplicaHas(t *testin
 	s := c.shards[0]
 	primary, former, successor := s.Members[0], s.Members[1], s.Members[2]
 	s.set(primary, "synchronous_standby_names", former.Name)
-	s.checkpoint()
 	hidden := c.curtain(s, 0)
 	c.start(2)
 	c.warm("trips:1", "trips:2")

@@ -129,7 +129,7 @@ func (pr *Prober) MemberProblem(now clock.Instant, member int) string {
 		return "a standby or a subscription may be following it under another member's name, so it is treated as under acks: primary; " +
 			"see pg_stat_replication, give each its own application_name, and end any lost connection with pg_terminate_backend"
 	case pr.ledger.Leadership.IsPrimary(member) && pr.ledger.Durability.Pending():
-		return "its commits have not yet been seen to wait for synchronous_standby_names, so reads need its answer; if this lasts, run CHECKPOINT and make some writes, or set the shard up as a superuser"
+		return "its commits have not yet been seen to wait for synchronous_standby_names, so reads need its answer; if this lasts, run CHECKPOINT twice and make some writes, or set the shard up as a superuser"
 	case pr.ledger.Leadership.IsPrimary(member) && pr.ledger.Newest().At.Sub(pr.ledger.Within(pr.ledger.Durability.Secure()).At) > CurrentLag:
 		return "the replicas in its synchronous_standby_names are not seen to have all its log, so the rows that this may change are refused; " +
 			"repair them, or change the list; if its commits do return, give the members the names on that list, or run the output of freshet setup again"

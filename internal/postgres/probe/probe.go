@@ -127,7 +127,7 @@ func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample 
 		}
 		if p.last != nil && p.last.started == p.session.started {
 			p.session.standbys.list, p.session.standbys.copying = p.last.standbys.list, p.last.standbys.copying
-			p.session.synchrony = p.last.synchrony.bequest()
+			p.session.synchrony = p.last.synchrony
 		}
 		p.last = p.session
 		p.progress()

@@ -1,10 +1,8 @@
 package probe
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 )
@@ -22,14 +20,13 @@ func TestAReloadIsDoubtedThoughTheClockHasBeenSetBack(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{})
 	setClockBack(t, shard)
-	shard.Exec(`DO $$ BEGIN EXECUTE replace(pg_get_functiondef('freshet.knows_commits_wait'::regproc), 'real_load_time', 'pg_conf_load_time'); END $$`)
 	present := open(t, shard, shard.Primary())
 	present.take(none)
 	stopCheckpointer(t, shard)
 	setSyncList(shard, "absent")
 	present.until("it has the list", listed)
 	shard.Exec("INSERT INTO trips VALUES (1)") // It returns, although there is no such standby.
-	if pgtest.Value[bool](t, shard.Primary(), "SELECT freshet.knows_commits_wait()") {
+	if pgtest.Value[bool](t, shard.Primary(), "SELECT freshet.commit_waits()") {
 		t.Error("a token would go by the list")
 	}
 	keepsDoubting(t, present)
@@ -67,9 +64,25 @@ func TestACheckpointFromBeforeTheClockWasSetBackIsNoEvidence(t *testing.T) {
 	shard.Exec("ALTER SYSTEM SET synchronous_standby_names = ''")
 	resume()
 	shard.Exec("INSERT INTO trips VALUES (1)") // It returns, although there is no such standby.
-	var broken error
-	if believed(p.take(none)) {
-		broken = errors.New("the prober believes a list that commits do not wait for")
+	keepsDoubting(t, p)
+}
+
+// The clock has been set back to the very seconds in which the server first read its settings.
+func TestAReloadThatSeemsToPrecedeTheServersStartIsDoubted(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1})
+	if pgtest.Value[bool](t, shard.Primary(), "SELECT freshet.wait_flag() IS NULL") {
+		t.Skip("this system does not show the flag")
 	}
-	knownbug.Expect(t, "set-back-reload", broken)
+	shard.Exec(`CREATE OR REPLACE FUNCTION pg_catalog.pg_postmaster_start_time() RETURNS timestamptz LANGUAGE sql STABLE
+		RETURN pg_conf_load_time() + interval '1 s'`)
+	resume := stopCheckpointer(t, shard)
+	setSyncList(shard, "absent")
+	awaitList(t, shard, "absent")
+	p := open(t, shard, shard.Primary())
+	keepsDoubting(t, p)
+	shard.Exec("ALTER SYSTEM SET synchronous_standby_names = ''")
+	resume()
+	shard.Exec("INSERT INTO trips VALUES (1)") // It returns, although there is no such standby.
+	keepsDoubting(t, p)
 }

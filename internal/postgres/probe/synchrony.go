@@ -10,25 +10,20 @@ import "github.com/freshet/freshet/internal/model/origin"
 //
 // Steps 1 and 2 can fall between two probes, and then look like any other reload. So each reload needs new evidence that the flag is set.
 type synchrony struct {
-	// loaded is when the session last read the settings, and empty says that it found no list.
+	// loaded is when the session last read the settings. It names that reading, and orders nothing, since a clock can be set back.
 	loaded origin.ServerTime
-	empty  bool
-	// proved says that there has been evidence since.
+	// empty says that the session found no list.
+	empty bool
+	// proved says that there has been evidence since. That holds for a later session which starts with the same reading.
 	proved bool
-	// inherited says that all this is from an earlier session.
-	inherited bool
-	// reread says that the session has taken a reload itself, and so has a later time than the postmaster.
-	reread bool
 	// lapsed says that evidence has run out since the last sample. Commits may not have waited meanwhile, even if they do again.
 	lapsed bool
 }
 
-// The flag is set if there has been no reload since the server started. After one, only freshet.commit_waits can tell.
-// A server reads its settings just before its start. A much earlier time is a reload's, by a clock that has been set back.
-const inForceSQL = "pg_postmaster_start_time() - pg_conf_load_time() BETWEEN '0' AND '5 s'"
-
-// reloadSpread is how long after the postmaster a session may take a reload, and have the two pass for one.
-const reloadSpread origin.ServerTime = 5_000_000
+// unreloadedSQL is the evidence that freshet.commit_waits of set-up format 5 leaves to its caller: a server that has had
+// no reload read its settings just before its start.
+const unreloadedSQL = `to_regproc('freshet.first_xid_after_reload') IS NULL
+  AND pg_postmaster_start_time() - pg_conf_load_time() BETWEEN '0' AND '5 s'`
 
 func (s *synchrony) wantsEvidence() bool { return !s.proved && !s.empty }
 
@@ -36,27 +31,17 @@ func (s *synchrony) wantsEvidence() bool { return !s.proved && !s.empty }
 // of the same query, since a session reloads between two.
 func evidenceSQL(seesCommits bool) string {
 	if seesCommits {
-		return "SELECT " + inForceSQL + " OR freshet.commit_waits();"
+		return "SELECT (" + unreloadedSQL + ") OR freshet.commit_waits();"
 	}
-	return "SELECT " + inForceSQL + ";"
+	return "SELECT false;"
 }
 
 // saw takes each reading of the list.
 func (s *synchrony) saw(p positions) {
-	// A new session has the postmaster's time, and that reads the settings before any session does.
-	same := s.inherited && s.reread && p.loaded < s.loaded && s.loaded-p.loaded <= reloadSpread
-	reloaded := p.loaded != s.loaded && !same
-	s.reread = !s.inherited && (s.reread || reloaded && s.loaded != 0)
-	if reloaded && s.proved {
+	if p.loaded != s.loaded && s.proved {
 		s.proved, s.lapsed = false, true
 	}
-	s.loaded, s.empty, s.inherited = p.loaded, p.syncSetting == "", false
-}
-
-// bequest is what a new session on the same run of the server starts with.
-func (s synchrony) bequest() synchrony {
-	s.inherited = true
-	return s
+	s.loaded, s.empty = p.loaded, p.syncSetting == ""
 }
 
 // reportLapse makes sure that at least one sample shows each doubt.

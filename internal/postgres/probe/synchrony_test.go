@@ -13,6 +13,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres"
 )
 
 func listed(s origin.Sample) bool   { return len(s.SyncStandbys) > 0 }
@@ -94,10 +95,12 @@ func TestAReloadIsDoubtedUntilTheCheckpointerHasTakenIt(t *testing.T) {
 		}
 		p.until("the doubt ends, with no commit or checkpoint", believed)
 		p.Close()
-		if !believed(p.take(none)) {
-			t.Error("a new connection doubts the list")
-		}
+		p.until("a new connection believes the list", believed)
 		p.Close()
+	}
+	stopCheckpointer(t, shard)
+	if !believed(p.take(none)) {
+		t.Error("a new connection doubts a reload that the last one had evidence for")
 	}
 }
 
@@ -129,8 +132,6 @@ func TestAListThatWasEmptiedBeforeTheCheckpointerReadItIsDoubted(t *testing.T) {
 const (
 	hideFlag      = "CREATE OR REPLACE FUNCTION freshet.wait_flag() RETURNS boolean LANGUAGE sql RETURN NULL::boolean"
 	dropSuperuser = "CREATE ROLE plain IN ROLE pg_read_all_stats; ALTER FUNCTION freshet.commit_waits OWNER TO plain"
-	// The server dates files and checkpoints to the second, by a clock that can be a tick behind.
-	nextSecond = "SELECT pg_sleep_until(date_trunc('second', clock_timestamp()) + interval '1.02 s')"
 )
 
 // listAbsent reloads a list that no standby satisfies, and waits until the prober and the replica's sender have it.
@@ -141,32 +142,33 @@ func listAbsent(t *testing.T, shard *shardtest.Shard, p testProber) {
 	shardtest.AwaitSQL(t, shard.Primary(), "SELECT NOT EXISTS (SELECT FROM pg_stat_replication WHERE sync_priority > 0)")
 }
 
-// holdCommit leaves a commit waiting for that standby.
-func holdCommit(t *testing.T, shard *shardtest.Shard) {
+// holdCommit leaves the nth commit waiting for that standby.
+func holdCommit(t *testing.T, shard *shardtest.Shard, n int) {
 	t.Helper()
-	pgtest.Connect(t, shard.Primary().DSN).PgConn().Exec(context.Background(), "INSERT INTO trips VALUES (0)")
-	shardtest.AwaitSQL(t, shard.Primary(), "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep')")
+	pgtest.Connect(t, shard.Primary().DSN).PgConn().Exec(context.Background(), fmt.Sprintf("INSERT INTO trips VALUES (%d)", n))
+	shardtest.AwaitSQL(t, shard.Primary(), fmt.Sprintf("SELECT count(*) = %d FROM pg_stat_activity WHERE wait_event = 'SyncRep'", n))
 }
 
-func checkpointInALaterSecond(t *testing.T, shard *shardtest.Shard) {
+// showCheckpoints has the prober see the checkpointer at work.
+func showCheckpoints(t *testing.T, shard *shardtest.Shard, p testProber) {
 	t.Helper()
-	now := pgtest.Value[string](t, shard.Primary(), "SELECT now()::text")
-	shardtest.Await(t, "a checkpoint has a later date", func() bool {
-		shard.Exec(nextSecond)
+	shardtest.Await(t, "the prober's session has seen the checkpointer take the reload", func() bool {
 		shard.Exec("CHECKPOINT")
-		return pgtest.Value[bool](t, shard.Primary(), "SELECT checkpoint_time > $1::text::timestamptz FROM pg_control_checkpoint()", now)
+		p.take(none)
+		rows, err := postgres.Query(t.Context(), p.session.conn, "SELECT current_setting('freshet.since_reload')::jsonb ? 'xid'")
+		shardtest.Must(t, err)
+		return rows[0][0] == "t"
 	})
 }
 
 func TestAListThatWasEmptiedAndPutBackWithNoReloadIsDoubted(t *testing.T) {
 	t.Parallel()
-	for name, limit := range map[string]string{"with the flag": "SELECT", "with only files": hideFlag, "with no superuser": dropSuperuser} {
+	for name, limit := range map[string]string{"with the flag": "SELECT", "without the flag": hideFlag, "with no superuser": dropSuperuser} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			shard, p := startBelieved(t)
 			shard.Exec(limit)
 			resume := stopCheckpointer(t, shard)
-			shard.Exec(nextSecond) // All the changes are to have the reload's date.
 			listAbsent(t, shard, p)
 			shard.Exec("ALTER SYSTEM SET synchronous_standby_names = ''")
 			resume()
@@ -174,7 +176,7 @@ func TestAListThatWasEmptiedAndPutBackWithNoReloadIsDoubted(t *testing.T) {
 			shard.Exec("ALTER SYSTEM SET synchronous_standby_names = 'absent'")
 			shard.Exec("INSERT INTO trips VALUES (2)") // It returns, although there is no such standby.
 			keepsDoubting(t, p)
-			checkpointInALaterSecond(t, shard)
+			showCheckpoints(t, shard, p)
 			keepsDoubting(t, p)
 		})
 	}
@@ -185,33 +187,26 @@ func TestACommitThatWaitsIsNoEvidenceWhileTheCheckpointerHasYetToReload(t *testi
 	shard, p := startBelieved(t)
 	stopCheckpointer(t, shard)
 	listAbsent(t, shard, p)
-	holdCommit(t, shard)
+	holdCommit(t, shard, 1)
 	keepsDoubting(t, p)
 }
 
-func TestWithoutTheFlagAReloadOfOlderFilesIsBelieved(t *testing.T) {
+func TestWithoutTheFlagAReloadIsDoubtedUntilACommitWaitsAfterACheckpoint(t *testing.T) {
 	t.Parallel()
-	shard, p := startBelieved(t)
-	shard.Exec(hideFlag)
-	shard.Exec("ALTER SYSTEM SET synchronous_standby_names = 'other'")
-	shard.Exec(nextSecond)
-	shard.Exec("SELECT pg_reload_conf()")
-	p.until("it has the new list", lists("other"))
-	checkpointInALaterSecond(t, shard)
-	p.until("the doubt ends with no commit", believed)
-}
-
-func TestWithoutASuperusersSetUpAReloadIsDoubtedUntilACommitWaitsAfterACheckpoint(t *testing.T) {
-	t.Parallel()
-	shard, p := startBelieved(t)
-	shard.Exec(dropSuperuser)
-	listAbsent(t, shard, p)
-	keepsDoubting(t, p)
-	checkpointInALaterSecond(t, shard)
-	keepsDoubting(t, p)
-	shard.Exec(nextSecond)
-	holdCommit(t, shard)
-	p.until("the doubt ends", believed)
+	for name, limit := range map[string]string{"with a superuser": hideFlag, "with no superuser": dropSuperuser} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			shard, p := startBelieved(t)
+			shard.Exec(limit)
+			listAbsent(t, shard, p)
+			holdCommit(t, shard, 1)
+			keepsDoubting(t, p)
+			showCheckpoints(t, shard, p)
+			keepsDoubting(t, p)
+			holdCommit(t, shard, 2)
+			p.until("the doubt ends", believed)
+		})
+	}
 }
 
 func awaitList(t *testing.T, shard *shardtest.Shard, list string) {
@@ -225,7 +220,6 @@ func TestWithoutASuperusersSetUpAReloadThatChangesNothingKeepsTheQuorum(t *testi
 	t.Parallel()
 	shard, p := startBelieved(t)
 	shard.Exec(dropSuperuser)
-	shard.Exec(nextSecond)
 	shard.Exec("SELECT pg_reload_conf()")
 	p.until("it has seen the reload", func(s origin.Sample) bool { return s.SyncPending })
 	broken := errors.New("the list is still doubted after three commits")

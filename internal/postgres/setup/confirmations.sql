@@ -22,7 +22,7 @@ CREATE OR REPLACE FUNCTION freshet.sleep_count(pid integer) RETURNS text[] LANGU
 -- Whether the checkpointer is seen to have finished this session's last reload. It takes Linux, and a superuser's rights.
 --  1. The postmaster sleeps, so it has passed the reload on to all its children, and not only to this one.
 --  2. The checkpointer sleeps on its latch, which it does only with no reload left to do. Its wait event alone would be the same if it were stopped.
-CREATE OR REPLACE FUNCTION freshet.checkpointer_rests() RETURNS boolean
+CREATE OR REPLACE FUNCTION freshet.checkpointer_rests(with_postmaster boolean) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   family       integer[];  -- this process and the postmaster
@@ -35,7 +35,7 @@ BEGIN
     RETURN false;
   END IF;
   family := regexp_match(pg_read_file('/proc/self/status', 0, 65536, true), $re$\nPid:\t(\d+)\nPPid:\t(\d+)$re$);
-  IF family[1] IS DISTINCT FROM pg_backend_pid() OR freshet.sleep_count(family[2]) IS NULL THEN
+  IF family[1] IS DISTINCT FROM pg_backend_pid() OR (with_postmaster AND freshet.sleep_count(family[2]) IS NULL) THEN
     RETURN false;
   END IF;
   checkpointer := (SELECT pid FROM pg_stat_get_activity(NULL) WHERE backend_type = 'checkpointer');
@@ -89,18 +89,48 @@ EXCEPTION WHEN OTHERS THEN
 END
 $$;
 
--- Whether every process that has finished this session's last reload must have found the same list. Files are dated to the second,
--- by a clock that can be a tick behind. One from the reload's own second may have been changed since, and changed back.
-CREATE OR REPLACE FUNCTION freshet.list_predates_reload() RETURNS boolean
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- A count that rises each time the checkpointer reports its work.
+CREATE OR REPLACE FUNCTION freshet.checkpointer_work() RETURNS bigint
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET stats_fetch_consistency = none AS $$
 BEGIN
-  RETURN (SELECT source = 'command line' FROM pg_settings WHERE name = 'synchronous_standby_names') OR (
-    WITH line AS MATERIALIZED (SELECT * FROM pg_file_settings)
-    SELECT (SELECT setting <> '' FROM line WHERE lower(name) = 'synchronous_standby_names' ORDER BY seqno DESC LIMIT 1)
-      AND bool_and((pg_stat_file(sourcefile)).modification < date_trunc('second', pg_conf_load_time() - interval '10 ms'))
-    FROM (SELECT sourcefile FROM line UNION SELECT 'postgresql.auto.conf') file) IS TRUE;
-EXCEPTION WHEN insufficient_privilege OR undefined_file THEN
-  RETURN false;
+  IF current_setting('server_version_num')::integer >= 170000 THEN
+    RETURN (SELECT num_timed + num_requested + buffers_written FROM pg_stat_checkpointer);
+  END IF;
+  RETURN (SELECT checkpoints_timed + checkpoints_req + buffers_checkpoint FROM pg_stat_bgwriter);
+END
+$$;
+
+-- Watches the checkpointer, from one call to the next, for two steps after this session's last reload. It looks for a reload just before
+-- each report, so it has taken this one once it has reported twice, or has reported and has begun a checkpoint past where the log then ended.
+-- The result is NULL until then, and afterwards the first transaction id that was given out later.
+CREATE OR REPLACE FUNCTION freshet.first_xid_after_reload() RETURNS bigint
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  reload  numeric := extract(epoch FROM pg_conf_load_time()); -- only a name: a clock can be set back
+  seen    jsonb   := nullif(current_setting('freshet.since_reload', true), '');
+  work    bigint;
+  steps   integer;
+BEGIN
+  IF (seen->'reload')::numeric IS DISTINCT FROM reload THEN
+    seen := jsonb_build_object('reload', reload, 'reports', 0,
+      'position', CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_insert_lsn() END);
+  ELSIF seen ? 'xid' THEN
+    RETURN seen->'xid';
+  END IF;
+  work := freshet.checkpointer_work();
+  steps := (seen->'reports')::integer + (work > (seen->'work')::bigint IS TRUE)::integer;
+  seen := seen || jsonb_build_object('work', work, 'reports', steps);
+  IF has_function_privilege('pg_control_checkpoint()', 'EXECUTE') THEN
+    steps := steps + (SELECT count(*) FROM pg_control_checkpoint() WHERE redo_lsn > (seen->>'position')::pg_lsn);
+  END IF;
+  -- The next id is as old as this transaction's first look at it, so only a later call reads it.
+  IF seen ? 'taken' THEN
+    seen := seen || jsonb_build_object('xid', (SELECT x::text::bigint + age(x::xid) FROM pg_snapshot_xmax(pg_current_snapshot()) x));
+  ELSIF steps >= 2 THEN
+    seen := seen || '{"taken": true}';
+  END IF;
+  PERFORM set_config('freshet.since_reload', seen::text, false);
+  RETURN seen->'xid';
 END
 $$;
 
@@ -112,18 +142,22 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.commit_waits() RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  begun_by timestamptz; -- of a checkpoint that began after the reload
+  -- A server reads its settings just before its start. So does a reload seem to, if the clock has been set back to those seconds.
+  unreloaded boolean := pg_postmaster_start_time() - pg_conf_load_time() BETWEEN '0' AND '5 s';
+  later      bigint;
 BEGIN
   IF NOT freshet.may_call('commit_waits') THEN
     RETURN false; -- A token comes here too, and goes without.
-  ELSIF has_function_privilege('pg_control_checkpoint()', 'EXECUTE') THEN
-    begun_by := (SELECT checkpoint_time + interval '1 s' FROM pg_control_checkpoint() WHERE checkpoint_time > pg_conf_load_time() AND checkpoint_time <= clock_timestamp());
+  ELSIF unreloaded AND freshet.wait_flag() IS NULL THEN
+    RETURN true; -- This server shows nothing better until its first checkpoint.
   END IF;
-  IF begun_by IS NULL AND NOT freshet.checkpointer_rests() THEN
+  later := freshet.first_xid_after_reload();
+  IF later IS NULL AND NOT freshet.checkpointer_rests(NOT unreloaded) THEN
     RETURN false;
   END IF;
-  RETURN coalesce(freshet.wait_flag(), freshet.list_predates_reload()
-    OR EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE wait_event_type = 'IPC' AND wait_event = 'SyncRep' AND query_start > begun_by));
+  -- An earlier commit may have been let go, and have yet to wake.
+  RETURN coalesce(freshet.wait_flag(), EXISTS (SELECT FROM pg_stat_get_activity(NULL)
+    WHERE wait_event_type = 'IPC' AND wait_event = 'SyncRep' AND age(backend_xid) <= age(later::text::xid8::xid)));
 END
 $$;
 

@@ -55,8 +55,7 @@ CREATE OR REPLACE FUNCTION freshet.has_quorum() RETURNS boolean LANGUAGE sql STA
 --  2. The list is set, and every session and sender has it at once.
 --  3. Commits go by a flag that only the checkpointer sets, which reads no settings until it has finished.
 CREATE OR REPLACE FUNCTION freshet.knows_commits_wait() RETURNS boolean LANGUAGE sql STABLE
-  RETURN pg_postmaster_start_time() - pg_conf_load_time() BETWEEN '0' AND '5 s' -- see probe.inForceSQL
-    OR (current_setting('freshet.commits_wait', true) = pg_conf_load_time()::text) IS TRUE;
+  RETURN (current_setting('freshet.commits_wait', true) = pg_conf_load_time()::text) IS TRUE;
 
 -- Looks for evidence that commits from now on wait, and keeps it for the session until the next reload. Nodes go by the same evidence.
 CREATE OR REPLACE FUNCTION freshet.learn_commits_wait() RETURNS boolean

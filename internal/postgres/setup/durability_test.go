@@ -335,7 +335,8 @@ func TestAMoveDoesNotWaitForAStandbyThatIsNotInService(t *testing.T) {
 func TestATokenNamesTheRightThatTheSetUpsRoleHasLost(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1})
-	shard.Exec("CREATE ROLE owner; GRANT USAGE ON SCHEMA freshet TO owner; ALTER FUNCTION freshet.await_quorum OWNER TO owner")
+	shard.Exec(`CREATE ROLE owner; GRANT USAGE ON SCHEMA freshet TO owner;
+		ALTER FUNCTION freshet.await_quorum OWNER TO owner; ALTER FUNCTION freshet.commit_waits OWNER TO owner`)
 	expectError(t, shard.Primary(), "SELECT freshet.token()", "GRANT pg_read_all_stats TO owner")
 	shard.Exec("GRANT pg_read_all_stats TO owner")
 	shard.Exec("SELECT freshet.token()")

@@ -233,11 +233,13 @@ func TestASuperuserRepeatsALesserRolesSetUpOnlyIfItTrustsThatRole(t *testing.T) 
 func TestACallerIsShownNoneOfTheServersMemory(t *testing.T) {
 	t.Parallel()
 	m := start(t, specOf(1), 0)
-	shardtest.Await(t, "a checkpoint follows the last reload", func() bool {
+	caller := listen(t, m.TierURL, "function freshet.wait_flag")
+	run(t, caller, "SET client_min_messages = log; SET debug_print_plan = on")
+	shardtest.Await(t, "the call has come to read the flag", func() (read bool) {
 		pgtest.Exec(t, m, "CHECKPOINT")
-		return pgtest.Value[bool](t, m, "SELECT checkpoint_time > pg_conf_load_time() FROM pg_control_checkpoint()")
+		shardtest.Must(t, caller.QueryRow(t.Context(), "SELECT freshet.commit_waits() OR current_setting('freshet.since_reload')::jsonb ? 'xid'").Scan(&read))
+		return read
 	})
-	run(t, listen(t, m.TierURL, "function freshet.wait_flag"), "SET client_min_messages = log; SET debug_print_plan = on; SELECT freshet.commit_waits()")
 }
 
 // A call that is under way goes on in the old text of its function, which names others.
