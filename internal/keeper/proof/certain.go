@@ -57,7 +57,7 @@ func (d *Durability) everywhere() wal.LSN {
 	return lsn
 }
 
-// Certain returns how far strict reads may see the log under acks: quorum. Where commits wait for no replica by name, they
+// Certain returns how far strict reads may see the log under acks: quorum. Where the list is empty, they
 // may see all that the primary has.
 func (d *Durability) Certain() wal.LSN {
 	if !d.Secures() {

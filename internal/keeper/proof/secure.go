@@ -60,25 +60,34 @@ type commitPolicy struct {
 	needs   int
 }
 
-func (d *Durability) learnPolicy(primary int) {
+// awaitedBy returns the members that count towards a primary's list of standbys.
+func (d *Durability) awaitedBy(primary int) (awaited []int) {
 	m := &d.members[primary]
-	var awaited []int
+	// Under a wildcard, any may be the one that commits wait for.
+	wildcard := slices.Contains(m.SyncStandbys, "*")
 	for _, name := range m.SyncStandbys {
-		i := slices.IndexFunc(d.shard.Members, func(listed config.Member) bool { return listed.Named(name) })
-		if i >= 0 && i != primary && !slices.Contains(awaited, i) {
-			awaited = append(awaited, i)
-		}
-	}
-	if m.SyncRule.InOrder && len(awaited) > m.SyncRule.Needs() {
-		absent := func(i int) int {
-			if slices.ContainsFunc(m.Standbys, func(s origin.Standby) bool { return d.shard.Members[i].Named(s.Name) && !s.PassedOver }) {
-				return 0
+		for i, member := range d.shard.Members {
+			listed := member.Named(name) || (name == "*" && !member.Out)
+			if listed && i != primary && !slices.Contains(awaited, i) {
+				awaited = append(awaited, i)
 			}
-			return 1
 		}
-		slices.SortStableFunc(awaited, func(i, j int) int { return cmp.Compare(absent(i), absent(j)) })
-		awaited = awaited[:m.SyncRule.Needs()]
 	}
+	if !m.SyncRule.InOrder || wildcard || len(awaited) <= m.SyncRule.Needs() {
+		return awaited
+	}
+	absent := func(i int) int {
+		if slices.ContainsFunc(m.Standbys, func(s origin.Standby) bool { return d.shard.Members[i].Named(s.Name) && !s.PassedOver }) {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(awaited, func(i, j int) int { return cmp.Compare(absent(i), absent(j)) })
+	return awaited[:m.SyncRule.Needs()]
+}
+
+func (d *Durability) learnPolicy(primary int) {
+	m, awaited := &d.members[primary], d.awaitedBy(primary)
 	// The list may have changed at any time since the last probe, so what has been served may not satisfy it.
 	// A replica that has been promoted is no longer awaited, but it vouched for nothing past the fork.
 	dropped := func(i int) bool { return !slices.Contains(awaited, i) && (i != primary || !m.rose) }
@@ -162,12 +171,12 @@ func (d *Durability) namesStranger() bool { return slices.ContainsFunc(d.policy.
 
 // Secures reports whether rows are served only as far as the primary's list of standbys is satisfied. No doubt about the quorum
 // ends that, since commits may well wait for the list, and a failover then takes back whatever falls short of it.
-// It ends only when the primary shows that they wait for no server in particular.
+// Nor does a weaker default, since any session may still wait. It ends only when the list is empty.
 func (d *Durability) Secures() bool {
-	if d.shard.Acks != config.AcksQuorum || d.Solo() || d.policy.commits == origin.CommitsWeak {
+	if d.shard.Acks != config.AcksQuorum || d.Solo() {
 		return false
 	}
-	return len(d.policy.names) > 0 && !slices.Contains(d.policy.names, "*") || flaw.On(flaw.SyncNames)
+	return len(d.policy.names) > 0 || flaw.On(flaw.SyncNames)
 }
 
 // Pending reports whether the primary has a list of members that its commits have yet to be seen to wait for.

@@ -37,6 +37,7 @@ func TestADoubtAboutTheQuorumLiftsNoLimit(t *testing.T) {
 		},
 		"the default is hidden":   func(s *story) { s.samples[p].Commits = origin.CommitsHidden },
 		"one role does not wait":  func(s *story) { s.samples[p].Commits = origin.CommitsWeakForRole },
+		"the default is weaker":   func(s *story) { s.samples[p].Commits = origin.CommitsWeak },
 		"the list has a stranger": func(s *story) { s.samples[p].SyncStandbys = []string{"a", "gone"} },
 	} {
 		s := newStreaming(t, config.AcksQuorum, namedA, oldB)
@@ -51,6 +52,20 @@ func TestADoubtAboutTheQuorumLiftsNoLimit(t *testing.T) {
 		s.move(a, 150)
 		if s.probe(a, b, p); s.Durability.Secure() < 150 || s.Durability.Certain() < 150 {
 			t.Errorf("%s: what every member holds is not served", name)
+		}
+	}
+}
+
+func TestUnderAWildcardARowIsServedOnceEnoughStandbysHoldIt(t *testing.T) {
+	t.Parallel()
+	for needs, secure := range map[int]wal.LSN{1: 150, 2: 120} {
+		s := newStreaming(t, config.AcksQuorum, namedA, oldB)
+		s.samples[p].SyncStandbys, s.samples[p].SyncRule = []string{"*"}, origin.SyncRule{Count: needs, InOrder: true}
+		s.move(p, 200)
+		s.move(a, 120)
+		s.move(b, 150)
+		if s.rounds(p, a, b); s.Durability.Secure() != secure || s.Durability.Certain() != secure {
+			t.Errorf("commits wait for %d, and %v is secure and %v certain", needs, s.Durability.Secure(), s.Durability.Certain())
 		}
 	}
 }
