@@ -71,17 +71,21 @@ To publish everything as the parent's would have been one line, but would end in
 
 The schema drill used to disable the trigger in half of its rounds. That would now empty the partitioned tables just before each change, and so hide a wrong entry. It has the trigger's function only list partitions instead.
 
-## Two gaps (partly open)
-A transaction that was older than a partition listed it with an earlier id, so nodes waited for no old writer. Freshet now lists such a partition in a subtransaction.
-`TestAListingIsLateThoughItsTransactionIsOlderThanThePartition` fails without that. A listing by hand in such a transaction still passes for timely, and `TestAListingByHandIsLateThoughItsTransactionIsOlderThanThePartition` is expected to fail.
-To a node, its ids are those of a partition that was attached under a savepoint and listed at the commit. To call both late would empty the table at each new partition of such a job.
-Freshet could list the ids of its own listings in the publication's comment. That was not built.
+## The last two gaps
+**A listing by hand, in a transaction older than the partition, passed for timely.** Its ids are those of a partition that was attached under a savepoint and listed at the commit.
+To call both late would empty the table at each new partition of a job that uses savepoints. So Freshet now says which listings are timely, and every other is late.
 
-A commit that cannot lock the publication leaves its partition unlisted, and nodes serve it meanwhile. Under `event_triggers = off`, a filter then hides writes until the listing.
-That looks like no filter at all, and to refuse both would stop a table whenever it gains a partition beside a long migration. That was not chosen.
-Two more ways were thought through, and not built. A listing in publication `freshet` meanwhile needs a lock that the long migration usually has too. A trigger that locks that publication for each writer would block the partition's writes behind the migration.
-`TestABriefRowFilterHidesNoWriteToAPartitionThatAwaitsItsListing` is expected to fail.
+| Where it could say so | Result |
+| --- | --- |
+| The publication's comment | Not built. A commit locks the publication by writing that comment, and would lose the ids of one that it had waited for. |
+| A function for each such listing | Not built. A `--clean` restore of an earlier dump could then not drop the schema. |
+| The listing itself, as the filter `WHERE (true)` | Chosen. It comes and goes with the row, and hides nothing. |
+
+**A commit that cannot lock the publication leaves its partition unlisted,** and a filter could then hide writes. That looks like no filter at all.
+To refuse the table would stop it whenever it gains a partition beside a long migration. It now counts as having an old writer until the listing, so its reads go to the database within the origin limit.
+If the long migration rolls back, that lasts until the next one on a partitioned table, or `freshet.publish()`, which `doctor` advises.
 
 ## Test
 `TestABriefRowFilterHidesNoWriteFromASetUpWithoutTheEventTrigger` and `TestABriefRowFilterHidesNoWriteOnceTheEventTriggerIsTurnedOff` fail without their fixes, as does `TestARowFilterHidesNoWriteOfATransactionThatOutlastsTheDisabling`.
 So do `TestABriefRowFilterHidesNoWriteOfASessionThatSkipsEventTriggers`, `TestOnlyAPartitionThatIsListedLateHasOldWriters` and `TestAStreamTakesUpAPublicationThatIsNewerThanItself`. `TestABriefChangeToBothPublicationsHidesNoWrite` alters the second publication too.
+`TestAListingByHandIsLateThoughItsTransactionIsOlderThanThePartition` and `TestABriefRowFilterHidesNoWriteToAPartitionThatAwaitsItsListing` showed the last gaps.

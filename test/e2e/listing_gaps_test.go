@@ -2,9 +2,7 @@ package e2e
 
 import (
 	"testing"
-	"time"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
@@ -19,9 +17,11 @@ func TestABriefRowFilterHidesNoWriteToAPartitionThatAwaitsItsListing(t *testing.
 	check(t, long.Exec(t.Context(), "BEGIN; COMMENT ON PUBLICATION freshet_partitions IS NULL").Close())
 	s.exec("CREATE TABLE late PARTITION OF trips FOR VALUES IN (2); INSERT INTO trips VALUES (2, 0)")
 	c.start(1)
+	c.follows("trips:2", tripRow(2, 0))
+	for rev := 1; rev <= 2; rev++ {
+		s.exec(skipTriggers + "; ALTER PUBLICATION freshet ADD TABLE late WHERE (id > 2); UPDATE late SET rev = rev + 1; ALTER PUBLICATION freshet DROP TABLE late")
+		c.follows("trips:2", tripRow(2, rev))
+	}
+	check(t, long.Exec(t.Context(), "SELECT freshet.publish(); COMMIT").Close())
 	c.warm("trips:2")
-	s.exec(skipTriggers + "; ALTER PUBLICATION freshet ADD TABLE late WHERE (id > 2); UPDATE late SET rev = 1; ALTER PUBLICATION freshet DROP TABLE late")
-	time.Sleep(bound)
-	row, err := c.answer(c.client.Get, "trips:2")
-	knownbug.Expect(t, "brief-filter", knownbug.ByChance(complain(err != nil || string(row) == tripRow(2, 1), "got %s", row)))
 }

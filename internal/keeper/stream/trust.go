@@ -143,8 +143,10 @@ func (t *trust) writersEnded(catalog *origin.Catalog, except []string, at wal.LS
 	}
 	for i := range t.tables {
 		table := &t.catalog.Tables[i]
-		if seen := catalog.Table(table.Name); seen != nil && seen.Version.Publication == table.Version.Publication &&
-			(!slices.Contains(except, table.Name) || flaw.On(flaw.Straddle)) {
+		seen := catalog.Table(table.Name)
+		publishedAsSeen := seen != nil && seen.Version.Publication == table.Version.Publication
+		excepted := slices.Contains(except, table.Name) && !flaw.On(flaw.Straddle)
+		if publishedAsSeen && !excepted && !table.Unlisted {
 			t.tables[i].straddled = min(t.tables[i].straddled, at)
 		}
 	}

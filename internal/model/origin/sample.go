@@ -196,6 +196,8 @@ type Table struct {
 	Withheld bool
 	// Confined says that the shard takes the table's rows only in its own buckets, and had no others when that began.
 	Confined bool
+	// Unlisted says that a row filter could hide a partition's writes from the stream, and leave no trace. The table stays Straddled meanwhile.
+	Unlisted bool `codec:"ignorable"`
 	// Relations are the table itself and its partitions at every depth.
 	Relations []Relation
 	// Types are the oids of the user-defined types that its key and cached columns are made of.

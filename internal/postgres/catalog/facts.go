@@ -86,6 +86,8 @@ type relationFact struct {
 	Changed string
 	// Listing is the xmin of its row in setup.PartitionsPublication, if that has no filter, or of the function that stands in for the row.
 	Listing string
+	// Unlisted says that it has only that function. Vouched says that Freshet made the row in the transaction that attached it.
+	Unlisted, Vouched bool
 	// Restored says that it has come by a dump, which the shard has yet to note.
 	Restored bool
 	// Manager is the extension, if any, that has taken over the table's rows.

@@ -54,9 +54,14 @@ WITH RECURSIVE
   facts(kind, hash, body, epoch) AS (
     SELECT 'relations', hash_record_extended(r, coalesce(l.listing::text::bigint, 0) # -(b.restored IS TRUE)::integer), to_json(f), NULL::bigint FROM relations r
     LEFT JOIN LATERAL (
-      SELECT coalesce((SELECT xmin FROM pg_publication_rel WHERE prrelid = r.oid AND prqual IS NULL AND prattrs IS NULL
-          AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'freshet_partitions')),
-        (SELECT xmin FROM pg_proc WHERE proname = concat('unlisted_', r.oid)::name AND pronamespace = to_regnamespace('freshet') LIMIT 1)) AS listing
+      SELECT coalesce(listed.xmin, excuse.xmin) AS listing, listed.xmin IS NULL AND excuse.xmin IS NOT NULL AS unlisted, listed.vouched
+      FROM (SELECT) one
+      LEFT JOIN ( -- See freshet.hides_nothing.
+        SELECT xmin, prqual IS NOT NULL AS vouched FROM pg_publication_rel WHERE prrelid = r.oid AND prattrs IS NULL
+          AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'freshet_partitions')
+          AND CASE WHEN prqual::text ^@ '{CONST' THEN pg_get_expr(prqual, 0) = 'true' ELSE prqual IS NULL END OFFSET 0) listed ON true
+      LEFT JOIN LATERAL (
+        SELECT xmin FROM pg_proc WHERE listed.xmin IS NULL AND proname = concat('unlisted_', r.oid)::name AND pronamespace = to_regnamespace('freshet') LIMIT 1) excuse ON true
       WHERE r.partition OFFSET 0) l ON true
     LEFT JOIN LATERAL ( -- See freshet.birthmark_start.
       SELECT CASE WHEN split_part(description, ' ', -1) <> r.oid::text THEN description ^@ format('Freshet %s knows %s.%s as %s ',

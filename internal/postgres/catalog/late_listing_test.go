@@ -4,7 +4,6 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
@@ -42,5 +41,21 @@ func TestAListingIsLateThoughItsTransactionIsOlderThanThePartition(t *testing.T)
 
 func TestAListingByHandIsLateThoughItsTransactionIsOlderThanThePartition(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "brief-filter", listFromOlderTransaction(t, "ALTER PUBLICATION freshet_partitions ADD TABLE top"))
+	if err := listFromOlderTransaction(t, "ALTER PUBLICATION freshet_partitions ADD TABLE top"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAPartitionThatIsAttachedUnderASavepointIsNotListedLate(t *testing.T) {
+	t.Parallel()
+	primary, spec := pgtest.Start(t, pgtest.Options{}).Primary(), specOf()
+	install(t, primary, richSQL, spec)
+	conn := connect(t, primary)
+	before := load(t, conn, spec).Tables[0]
+	for _, sql := range []string{"BEGIN; SAVEPOINT s; CREATE TABLE top PARTITION OF t DEFAULT; RELEASE s; COMMIT", "SELECT freshet.publish()"} {
+		pgtest.Exec(t, primary, sql)
+		if after := load(t, conn, spec).Tables[0]; after.Problem != "" || after.Version.Publication != before.Version.Publication {
+			t.Errorf("%s empties the table, whose problem is %q", sql, after.Problem)
+		}
+	}
 }

@@ -42,6 +42,7 @@ func (f *facts) describe(spec config.Spec) *origin.Catalog {
 			described.Version, described.Types = f.version(t, tree), f.userTypes(t)
 			described.Problem = cmp.Or(f.currencyProblem(t), f.tiesProblem(t, tree[0]))
 		}
+		described.Unlisted = slices.ContainsFunc(tree, func(r relationFact) bool { return r.Unlisted && f.published[tree[0].OID].Filterable })
 		described.Version.Publication = mark(described.Version.Publication, f.publicationMark(tree))
 		catalog.Tables = append(catalog.Tables, described)
 	}

@@ -151,17 +151,25 @@ func (f *facts) publicationMark(tree []relationFact) (m origin.Mark) {
 		if by := f.listedBy[r.OID]; by != "" {
 			m = mark(m, by)
 		}
-		if r.listedLate() {
+		if f.listedLate(r) {
 			m = markNumbers(uint64(m), xxhash.Sum64String(r.Listing))
 		}
 	}
 	return m
 }
 
-// listedLate reports whether a partition was listed by a later transaction than the one that attached it, and so may have had writers by then.
-func (r relationFact) listedLate() bool {
+// vouchingFormat is the first format of the set-up whose listings can be Vouched.
+const vouchingFormat = 6
+
+// listedLate reports whether a partition may have had writers before its listing. It had none if the transaction that attached it listed it.
+func (f *facts) listedLate(r relationFact) bool {
 	const widestTransaction = 1 << 24 // how far a subtransaction's id may be past its parent's
 	listed, err := strconv.ParseUint(r.Listing, 10, 32)
+	if err != nil {
+		return false // It has no listing.
+	}
 	attached, _ := strconv.ParseUint(r.Link, 10, 32)
-	return err == nil && uint32(attached-listed) > widestTransaction
+	// A dump brings the word for a listing along, but makes that after the attachment.
+	underSavepoint := uint32(attached-listed) <= widestTransaction && (r.Vouched || f.shard.Format < vouchingFormat)
+	return r.Unlisted || (listed != attached && !underSavepoint)
 }

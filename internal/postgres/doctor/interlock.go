@@ -117,6 +117,16 @@ func judgeConfinement(n notes, spec config.Spec, lead *member, rerun string) {
 	}
 }
 
+// judgeListings reports the tables whose new partition had to be left out of the publication.
+func judgeListings(n notes, lead *member) {
+	for _, t := range lead.sample.Catalog.Tables {
+		if t.Unlisted {
+			n.warn("table "+t.Name+" gained a partition beside a long migration, and is read from the database until that is published",
+				"on the primary, once that migration has ended: SELECT freshet.publish()")
+		}
+	}
+}
+
 // NoteRecords adds what etcd's records of the primaries, by shard, would hold up.
 func (r *Report) NoteRecords(records []protocol.Record) {
 	for shard, record := range records {

@@ -119,6 +119,7 @@ func judgeSetUp(n notes, spec config.Spec, shard keyspace.Shard, lead *member, p
 	judgeRights(n, record, rerun)
 	judgeInterlock(n, spec.Shards[shard], lead, probed, rerun)
 	judgeConfinement(n, spec, lead, rerun)
+	judgeListings(n, lead)
 	if closed := record.Closed; len(closed) > 0 {
 		n.warn("a move has closed "+plural(len(closed), "bucket")+" to writes", "finish the move, or to abandon it, on the primary: SELECT freshet.reopen("+closed.SQL()+")")
 	}

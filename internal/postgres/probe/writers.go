@@ -71,7 +71,8 @@ func (w *writers) loaded(ctx context.Context, conn *pgconn.PgConn, catalog *orig
 // look finds out which old writers have ended. A position that is read afterwards is past their
 // commits. Only a primary shows who writes to a table, so a replica waits for all transactions.
 func (w *writers) look(ctx context.Context, member *connection) (err error) {
-	if len(w.straddled) == 0 || time.Since(w.lookedAt) < lookInterval {
+	open := func(name string) bool { return !w.tables[name].ended }
+	if !slices.ContainsFunc(w.straddled, open) || time.Since(w.lookedAt) < lookInterval {
 		return nil
 	}
 	member.task.Leave()
@@ -117,7 +118,7 @@ func (t *tableWriters) narrow(holders map[string][]string) {
 func (w *writers) list() {
 	w.straddled = nil
 	for name, t := range w.tables {
-		if !t.ended {
+		if !t.ended || t.Unlisted {
 			w.straddled = append(w.straddled, name)
 		}
 	}

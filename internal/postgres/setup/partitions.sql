@@ -2,6 +2,11 @@
 -- So streams also read publication freshet_partitions, which lists each partition. PostgreSQL sends what either one lets
 -- through, and a filter in this one must replace a row that the nodes watch.
 
+-- Nodes wait for a partition's old writers unless it was listed by the transaction that attached it. After a savepoint the ids do not
+-- show that, so Freshet says it with the filter WHERE (true).
+CREATE OR REPLACE FUNCTION freshet.hides_nothing(filter pg_node_tree) RETURNS boolean LANGUAGE sql STABLE
+  RETURN CASE WHEN filter::text ^@ '{CONST' THEN pg_get_expr(filter, 0) = 'true' ELSE filter IS NULL END;
+
 -- The partitions that this publication has wrongly, and those of some cached tables that it lacks.
 CREATE OR REPLACE FUNCTION freshet.mislisted(among oid[]) RETURNS TABLE (part oid, listed boolean)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
@@ -11,7 +16,7 @@ DECLARE
   root        oid;
 BEGIN
   RETURN QUERY SELECT prrelid, true FROM pg_publication_rel WHERE prpubid = publication
-    AND (pg_partition_root(prrelid) = ANY (cached) AND prqual IS NULL AND prattrs IS NULL) IS NOT TRUE;
+    AND (pg_partition_root(prrelid) = ANY (cached) AND freshet.hides_nothing(prqual) AND prattrs IS NULL) IS NOT TRUE;
   FOR root IN SELECT oid FROM pg_class WHERE oid = ANY (cached) AND relkind = 'p' AND (among IS NULL OR oid = ANY (among)) AND publication IS NOT NULL LOOP
     RETURN QUERY SELECT below, has FROM freshet.tree(root) below, LATERAL (SELECT below IN (SELECT prrelid FROM pg_publication_rel WHERE prpubid = publication)) AS found(has)
       WHERE has <> (pg_relation_filenode(below) IS NOT NULL AND pg_partition_root(below) = root AND below NOT IN (SELECT u.part FROM freshet.unfit_parts(root) u));
@@ -19,26 +24,21 @@ BEGIN
 END
 $$;
 
--- Whether a partition was attached by another transaction, whose id is later than this one's.
-CREATE OR REPLACE FUNCTION freshet.attached_since(part oid) RETURNS boolean LANGUAGE sql
-  RETURN EXISTS (SELECT FROM pg_inherits WHERE inhrelid = part
-    AND CASE WHEN age(xmin) <= 0 AND age(xmin) > age(pg_snapshot_xmax(pg_current_snapshot())::xid) THEN freshet.superseded(xmin) END);
+CREATE OR REPLACE FUNCTION freshet.attached_under_savepoint(part oid) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_inherits WHERE inhrelid = part AND CASE WHEN age(xmin) < age(pg_current_xact_id()::xid) THEN freshet.is_own(xmin) END);
+END
+$$;
 
 -- Adds or drops partitions, but for those that another transaction has seen to since this one's snapshot.
 CREATE OR REPLACE FUNCTION freshet.set_listed(parts oid[], wanted boolean) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  names text := (SELECT string_agg(part::regclass::text, ', ONLY ' ORDER BY part) FROM unnest(parts) part
-    WHERE CASE WHEN pg_table_is_visible(part) IS NOT NULL THEN (freshet.listing(part, 'freshet_partitions') IS NULL) = wanted END);
+  names text := (SELECT string_agg(concat(part::regclass, CASE WHEN wanted AND freshet.attached_under_savepoint(part) THEN ' WHERE (true)' END), ', ONLY ' ORDER BY part)
+    FROM unnest(parts) part WHERE CASE WHEN pg_table_is_visible(part) IS NOT NULL THEN (freshet.listing(part, 'freshet_partitions') IS NULL) = wanted END);
 BEGIN
-  IF names IS NOT NULL AND wanted AND EXISTS (SELECT FROM unnest(parts) part WHERE freshet.attached_since(part)) THEN
-    -- Nodes wait for old writers only if the listing has a later id than the attachment, as a subtransaction's is.
-    BEGIN
-      EXECUTE 'ALTER PUBLICATION freshet_partitions ADD TABLE ONLY ' || names;
-    EXCEPTION WHEN duplicate_object THEN
-      RAISE;
-    END;
-  ELSIF names IS NOT NULL THEN
+  IF names IS NOT NULL THEN
     EXECUTE format('ALTER PUBLICATION freshet_partitions %s TABLE ONLY %s', CASE WHEN wanted THEN 'ADD' ELSE 'DROP' END, names);
   END IF;
 END
@@ -63,7 +63,7 @@ EXCEPTION WHEN undefined_table OR invalid_schema_name OR lock_not_available THEN
 END
 $$;
 
--- Leaves a function that has the nodes serve a partition until it is listed.
+-- Leaves a function that has the nodes read a partition's table from the database until it is listed, where they would refuse it.
 CREATE OR REPLACE FUNCTION freshet.excuse_unlisted(part oid) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
