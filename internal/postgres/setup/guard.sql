@@ -1,20 +1,34 @@
 -- What keeps a write from committing behind its token.
 
+-- The client's query in lower case, with no comments or strings. Of the quoted names, only plain words are left.
+CREATE OR REPLACE FUNCTION freshet.bare_query() RETURNS text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
+BEGIN
+  RETURN regexp_replace(lower(freshet.without_asides(current_query()) COLLATE "C"), '"(\w+)"|"[^"]*"', ' \1 ', 'g');
+END
+$$;
+
+-- A pattern for a SELECT of the token that ends a query.
+CREATE OR REPLACE FUNCTION freshet.a_last_call() RETURNS text LANGUAGE sql IMMUTABLE
+  RETURN $re$select\s+ (?:\*\s*from\s+)? freshet\s*\.\s*token\s*
+    \( (?:[^();] | \( (?:[^();] | \( [^();]* \))* \))* \)
+    (?:\s*::\s*text)? (?:\s*(?:as\s+)?\w+)? [\s;]*$ $re$;
+
 -- Whether the client's whole query is a SELECT of the token, perhaps after a COMMIT. Nothing in it then runs after the call.
 CREATE OR REPLACE FUNCTION freshet.called_alone() RETURNS boolean LANGUAGE sql STABLE
-  RETURN regexp_replace(lower(current_query() COLLATE "C"), $re$"(\w+)"|"[^"]*"|'[^']*'|--[^\n\r]*|/\*(?:[^*]|\*+[^*/])*\*+/$re$, ' \1 ', 'g')
-    ~ $re$(?x) ^\s* (?:commit\s*;\s*)? select\s+ (?:\*\s*from\s+)? freshet\s*\.\s*token\s*
-      \( (?:[^();] | \( (?:[^();] | \( [^();]* \))* \))* \)
-      (?:\s*::\s*text)? (?:\s*(?:as\s+)?\w+)? [\s;]*$ $re$;
+  RETURN freshet.bare_query() ~ ($re$(?x) ^[\s;]* (?:commit\s*;[\s;]*)? $re$ || freshet.a_last_call());
 
 -- The same with no regular expression, for a query whose only closing bracket is at its end. It is false of any other.
 CREATE OR REPLACE FUNCTION freshet.called_plainly() RETURNS boolean LANGUAGE sql STABLE
   RETURN lower(current_query() COLLATE "C") ^@ ANY ('{"select freshet.token(", "commit; select freshet.token("}')
     AND rtrim(current_query(), ';') NOT LIKE '%)_%';
 
--- Whether the client's query ends with a COMMIT and a SELECT of the token. This call may yet be an earlier one.
+CREATE OR REPLACE FUNCTION freshet.a_commit_and_call() RETURNS text LANGUAGE sql IMMUTABLE
+  RETURN $re$(?x) (?:^|;)\s* (?:commit|end) (?:\s+(?:work|transaction))? \s*;[\s;]* $re$ || freshet.a_last_call();
+
+-- Whether the client's query ends with a COMMIT and a SELECT of the token. This call may yet be an earlier one. Most need no stripping.
 CREATE OR REPLACE FUNCTION freshet.called_last() RETURNS boolean LANGUAGE sql STABLE
-  RETURN lower(current_query() COLLATE "C") ~ $re$(?x) ;\s*commit\s*;\s*select\s+freshet\.token\s*\([^;]*\)(?:\s*(?:as\s+)?\w+)?[\s;]*$ $re$;
+  RETURN lower(current_query() COLLATE "C") ~ freshet.a_commit_and_call() OR freshet.bare_query() ~ freshet.a_commit_and_call();
 
 -- Raises an error if this transaction has written, or is about to. A statement locks its tables before it runs,
 -- but gets a transaction id only with its first row, which for a data-modifying WITH may come last.

@@ -13,16 +13,26 @@ CREATE OR REPLACE FUNCTION freshet.a_name() RETURNS text LANGUAGE sql STABLE
 CREATE OR REPLACE FUNCTION freshet.an_alteration() RETURNS text LANGUAGE sql STABLE
   RETURN format($re$\malter\s+table\s+(?:if\s+exists\s+)?(?:only[\s(]+)?%s([^;]*)$re$, freshet.a_name());
 
--- A query's statements, without their comments and strings.
-CREATE OR REPLACE FUNCTION freshet.statements(query text) RETURNS SETOF text
+-- A query without its strings, and without its comments if those are nested at most three deep.
+CREATE OR REPLACE FUNCTION freshet.without_asides(query text) RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
 DECLARE
-  a_comment CONSTANT text := '/\*(?:(?!\*/|/\*).%s)*\*/';
-  skipped   text := concat_ws('|', '--[^\n\r]*', format(a_comment, '|' || format(a_comment, '')), $re$\m[eE]'(?:[^'\\]|\\.|'')*'|'[^']*'$re$, (
-    SELECT string_agg(format('[$]%1$s[$](?:[^$]|[$](?!%1$s[$]))*[$]%1$s[$]', tag), '|')
-    FROM (SELECT quote[1] FROM regexp_matches(query, '[$]((?:[A-Za-z_]\w{0,62})?)[$]', 'g') quote GROUP BY 1 ORDER BY count(*) DESC LIMIT 50) AS used(tag)));
+  a_comment CONSTANT text := '/+\*(?:[^*/]|\*+[^*/]|/+[^*/]%s)*\*+/'; -- A lookahead would be many times slower.
+  skipped   text := concat_ws('|', '--[^\n\r]*', format(a_comment, '|' || format(a_comment, '|' || format(a_comment, ''))),
+    $re$\m[eE]'(?:[^'\\]|\\.|'')*'|'[^']*'$re$);
 BEGIN
-  RETURN QUERY SELECT statement[1] FROM regexp_matches(regexp_replace(query, '((?:"[^"]*")+)|' || skipped, ' \1 ', 'g'), '(?:"[^"]*"|[^;"])+', 'g') statement;
+  IF strpos(query, '$') > 0 THEN
+    SELECT concat_ws('|', skipped, string_agg(format(CASE tag WHEN '' THEN '[$][$](?:[$]?[^$])*[$][$]' ELSE '[$]%1$s[$](?:[^$]|[$](?!%1$s[$]))*[$]%1$s[$]' END, tag), '|')) INTO skipped
+    FROM (SELECT quote[1] FROM regexp_matches(query, '[$]((?:[A-Za-z_]\w{0,62})?)[$]', 'g') quote GROUP BY 1 ORDER BY count(*) DESC LIMIT 50) AS used(tag);
+  END IF;
+  RETURN regexp_replace(query, '((?:"[^"]*")+)|' || skipped, ' \1 ', 'g');
+END
+$$;
+
+CREATE OR REPLACE FUNCTION freshet.statements(query text) RETURNS SETOF text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN QUERY SELECT statement[1] FROM regexp_matches(freshet.without_asides(query), '(?:"[^"]*"|[^;"])+', 'g') statement;
 END
 $$;
 

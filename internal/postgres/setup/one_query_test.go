@@ -1,6 +1,8 @@
 package setup_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
@@ -25,6 +27,39 @@ func TestATokenThatEndsItsWritesQueryIsRecorded(t *testing.T) {
 	if _, err := conn.Exec(t.Context(), "BEGIN; "+ask+write+"COMMIT; "+ask).ReadAll(); err == nil {
 		t.Error("a write was committed behind an earlier token of the query")
 	}
+}
+
+func TestCommentsAnywhereInAQueryCostATokenNoRecord(t *testing.T) {
+	t.Parallel()
+	primary := start(t, specOf(1), 0)
+	conn := pgtest.Connect(t, primary.DSN).PgConn()
+	asides := []string{"/*action='finish',route='/a;b(c)'*/", "-- it's; $$ \"\n", "/* a /* b /* c */ ' */ */", "/***/"}
+	for _, query := range []string{
+		"BEGIN ; UPDATE trips SET status = 'it''s--/*' ; COMMIT ; SELECT freshet . token ( 'trips:1' ) ;",
+		`BEGIN ; UPDATE trips SET status = $a$it's--$a$||E'\'/*' ; END ; SELECT "freshet" . token ( ) AS token`,
+		"COMMIT ; SELECT * FROM freshet . token ( 'trips:1' )",
+		"SELECT freshet . token ( 'trips:1' ) :: text",
+	} {
+		words := strings.Fields(query)
+		for _, aside := range asides {
+			for at := range len(words) + 1 {
+				commented := strings.Join(slices.Insert(slices.Clone(words), at, aside), " ")
+				results, err := conn.Exec(t.Context(), commented).ReadAll()
+				if err != nil || !parse(t, string(results[len(results)-1].Rows[0][0]))[0].Recorded() {
+					t.Errorf("%s gives no recorded token: %v", commented, err)
+				}
+			}
+		}
+	}
+}
+
+func TestWhatLooksLikeACommentHidesNoWriteBehindAToken(t *testing.T) {
+	t.Parallel()
+	primary := start(t, specOf(1), 0)
+	for _, key := range []string{"left($$--$$, 0)", `left(E'\'--', 0)`, "left($a$/*$a$, 0)"} {
+		expectError(t, primary, "SELECT freshet.token('trips:1' || "+key+"); INSERT INTO trips VALUES (1) -- */\n; SELECT length($$))$$)", "writes")
+	}
+	expect(t, primary, "SELECT count(*) FROM trips", "0")
 }
 
 // CREATE INDEX CONCURRENTLY would wait for it.

@@ -137,7 +137,7 @@ BEGIN
   END IF;
   recording := recording AND target IS NOT NULL AND freshet.may_note_reach();
   -- An earlier Go client may hand the token on before the record's commit.
-  recorded := recording AND (NOT observed OR current_query() COLLATE "C" LIKE '%/* ends its transaction */');
+  recorded := recording AND (NOT observed OR current_query() COLLATE "C" LIKE '%/* ends its transaction */%');
   -- An observed commit is itself past the target, and may not have waited. The record's commit waits for the rest: see token.Part.Confirmed.
   IF (freshet.compiled()->'quorum')::boolean AND target IS NOT NULL
       AND NOT freshet.await_quorum((CASE WHEN observed AND recorded AND freshet.knows_commits_wait() THEN target ELSE flushed END)) THEN
