@@ -52,7 +52,7 @@ func TestAnIndexThatTakesTheNameOfAPartitionsIdentityCommitsNoCode(t *testing.T)
 		CREATE TABLE late (LIKE trips); CREATE UNIQUE INDEX plain ON late (rider, id); CREATE UNIQUE INDEX partial ON late (rider, id) WHERE fold()`)
 	// This holds the migration between its choice of an index and the use of that name.
 	pgtest.Exec(t, m, `CREATE FUNCTION pause() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_advisory_xact_lock(1); END $$;
-		CREATE EVENT TRIGGER pause ON ddl_command_end WHEN TAG IN ('CREATE MATERIALIZED VIEW') EXECUTE FUNCTION pause(); ALTER EVENT TRIGGER pause ENABLE ALWAYS`)
+		CREATE EVENT TRIGGER pause ON ddl_command_end WHEN TAG IN ('CREATE MATERIALIZED VIEW') EXECUTE FUNCTION pause(); `+neverHush)
 	pgtest.Exec(t, m, asOwner+`CREATE OR REPLACE FUNCTION fold() RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
 		RETURN CASE WHEN current_setting('freshet.mending', true) LIKE '(%' AND to_regclass('public.swapped') IS NOT NULL THEN public.act() ELSE true END; END $$;
 		CREATE TABLE next (LIKE trips INCLUDING ALL); CREATE INDEX ON next ((id + note()));

@@ -26,19 +26,22 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.compile_buckets(closed integer[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  owned text;
-  open  text;
+  owned  text;
+  open   text;
+  hushed text;
 BEGIN
   PERFORM freshet.check_caller('compile_buckets');
   SELECT string_agg((o.owned IS TRUE)::integer::text, '' ORDER BY b), string_agg((o.owned IS TRUE AND c IS NULL)::integer::text, '' ORDER BY b) INTO owned, open
   FROM freshet.shard, generate_series(0, buckets - 1) b
     LEFT JOIN freshet.ownership o ON o.bucket = b LEFT JOIN (SELECT DISTINCT unnest(closed)) AS shut(c) ON c = b;
   IF owned IS NOT NULL THEN
+    hushed := freshet.hush();
     EXECUTE format('CREATE OR REPLACE FUNCTION freshet.compiled() RETURNS jsonb LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN %L::jsonb', (
       SELECT jsonb_build_object('id', id, 'epoch', epoch, 'quorum', quorum, 'badge', b.badge, 'open', open) FROM freshet.shard LEFT JOIN freshet.badge b ON b.shard = id));
     EXECUTE format('CREATE OR REPLACE FUNCTION freshet.owned_buckets() RETURNS varbit LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN %L::varbit', owned);
     -- Its text stays the same. To replace it renews the plans that hold its value.
     CREATE OR REPLACE FUNCTION freshet.open_buckets() RETURNS varbit LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN (freshet.compiled()->>'open')::varbit;
+    PERFORM freshet.unhush(hushed);
   END IF;
 END
 $$;

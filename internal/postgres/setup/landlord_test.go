@@ -33,7 +33,7 @@ func TestASchemasOwnerPutsNoTableInThePlaceOfOneThatTheSetUpReads(t *testing.T) 
 		CREATE INDEX ON next.trips (id) WHERE note() = 0`)
 	pgtest.Exec(t, m, "CREATE FUNCTION pause() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_advisory_xact_lock(1); END $$;"+presentSetUp())
 	pgtest.Exec(t, m, `DROP EVENT TRIGGER freshet; DROP EVENT TRIGGER freshet_lift;
-		CREATE EVENT TRIGGER pause ON ddl_command_start WHEN TAG IN ('CREATE VIEW') EXECUTE FUNCTION pause(); ALTER EVENT TRIGGER pause ENABLE ALWAYS`)
+		CREATE EVENT TRIGGER pause ON ddl_command_start WHEN TAG IN ('CREATE VIEW') EXECUTE FUNCTION pause(); `+neverHush)
 	other := pgtest.Connect(t, m.DSN)
 	run(t, other, asOwner+"SELECT pg_advisory_lock(1)")
 	done := queue(t, m, 1, "SELECT freshet.contents('{0}')")

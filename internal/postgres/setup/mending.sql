@@ -40,7 +40,7 @@ DECLARE
 BEGIN
   IF NOT freshet.mending() THEN
     INSERT INTO freshet.chores DEFAULT VALUES RETURNING ctid INTO begun;
-    PERFORM set_config('freshet.mending', begun::text, true);
+    PERFORM set_config('freshet.mending', begun::text, true), set_config('freshet.hushed', coalesce(freshet.hush(), ''), true);
   END IF;
   RETURN begun;
 END
@@ -57,7 +57,7 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.end_mending(begun tid) RETURNS void
 LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM freshet.drop_chore(begun);
+  PERFORM freshet.drop_chore(begun), freshet.unhush(current_setting('freshet.hushed', true));
   SET LOCAL freshet.mending = off;
 END
 $$;

@@ -6,16 +6,6 @@ CREATE OR REPLACE FUNCTION freshet.outranks_owner(relation oid) RETURNS boolean 
   RETURN has_schema_privilege('freshet', 'CREATE')
     AND NOT EXISTS (SELECT FROM pg_class c JOIN pg_roles r ON r.oid = relowner WHERE c.oid = relation AND (rolsuper OR rolname = current_user));
 
--- Runs DDL that is soon undone. Where it may, this keeps that from the application's event triggers, which could log or forbid it.
-CREATE OR REPLACE FUNCTION freshet.run_quietly(command text) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET default_tablespace = '' AS $$
-BEGIN
-  EXECUTE CASE WHEN has_parameter_privilege('session_replication_role', 'SET')
-    THEN format('SET LOCAL session_replication_role = replica; %s; SET LOCAL session_replication_role = %L', command, current_setting('session_replication_role'))
-    ELSE command END;
-END
-$$;
-
 -- Evaluates a condition as a table's owner. SET ROLE would not do, since code can reset it. The refresh of a materialized view
 -- runs as the view's owner, and leaves nothing in the session: no setting, cursor, prepared statement or deferred trigger.
 CREATE OR REPLACE FUNCTION freshet.evaluate_as_owner(relation oid, condition text) RETURNS void
@@ -29,7 +19,7 @@ BEGIN
     give := format('GRANT CREATE ON SCHEMA freshet TO %1$s; %2$s; REVOKE CREATE ON SCHEMA freshet FROM %1$s', owner, give);
   END IF;
   PERFORM freshet.run_quietly(format('CREATE MATERIALIZED VIEW %s (outcome) USING heap AS SELECT %s WITH NO DATA; %s', fence, condition, give));
-  EXECUTE 'REFRESH MATERIALIZED VIEW ' || fence;
+  PERFORM freshet.run_quietly('REFRESH MATERIALIZED VIEW ' || fence);
   PERFORM freshet.run_quietly('DROP MATERIALIZED VIEW ' || fence);
 END
 $$;
@@ -135,7 +125,7 @@ BEGIN
   -- A first set-up has not yet overruled the default privileges.
   FOR closed IN SELECT oid FROM pg_proc WHERE pronamespace = 'freshet'::regnamespace AND (provolatile = 'i' OR proname IN ('acting_role', 'answer', 'run'))
       AND NOT prosecdef AND NOT has_function_privilege('public', oid, 'EXECUTE') LOOP
-    EXECUTE format('GRANT EXECUTE ON FUNCTION %s TO PUBLIC', closed);
+    PERFORM freshet.run_quietly(format('GRANT EXECUTE ON FUNCTION %s TO PUBLIC', closed));
   END LOOP;
   -- Policies go by a view's owner, and code still runs as its reader.
   PERFORM freshet.run_quietly(format('GRANT SELECT ON %1$s TO %2$s; ALTER VIEW %1$s SET (security_invoker = %3$L)',

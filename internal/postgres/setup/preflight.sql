@@ -51,3 +51,24 @@ BEGIN
   END IF;
 END
 $$;
+
+-- An application's event trigger that this role cannot turn off must find its tables under the script's search_path.
+DO $$
+DECLARE
+  fixes text := (SELECT string_agg(DISTINCT format('ALTER FUNCTION %s SET search_path = public, pg_temp', evtfoid::regprocedure), '; ')
+    FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid
+    WHERE evtname NOT IN ('freshet', 'freshet_lift', 'freshet_drop') AND evtenabled <> 'D' AND (array_to_string(proconfig, ' ') LIKE '%search_path=%') IS NOT TRUE);
+BEGIN
+  IF fixes IS NOT NULL AND current_setting('event_triggers', true) IS DISTINCT FROM 'off' THEN
+    CREATE SCHEMA freshet_trial CREATE TABLE trial ();
+    CREATE FUNCTION freshet_trial.trial() RETURNS boolean RETURN true;
+    DROP SCHEMA freshet_trial CASCADE;
+    RAISE SQLSTATE 'FR000'; -- which undoes what the triggers did
+  END IF;
+EXCEPTION WHEN undefined_table OR undefined_function OR undefined_object THEN
+  RAISE 'an event trigger fails under Freshet''s search_path (%); have its owner give it the schemas that it needs, as by: %', SQLERRM, fixes
+    USING ERRCODE = 'object_not_in_prerequisite_state';
+WHEN OTHERS THEN
+  NULL; -- The script's own commands may yet be allowed.
+END
+$$;

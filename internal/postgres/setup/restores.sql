@@ -11,10 +11,13 @@ $$;
 
 CREATE OR REPLACE FUNCTION freshet.note_restore() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  hushed   text   := freshet.hush();
 BEGIN
   EXECUTE format('COMMENT ON SEQUENCE freshet.noted IS %L', format('In database %s a table was restored at %s', freshet.run_marks() >> 21, freshet.log_end() - '0/0'));
   -- The dump may also lack writes that a move brought, so those buckets now count as seized.
   PERFORM freshet.mark_seized(ARRAY(SELECT bucket FROM freshet.ownership WHERE epoch > 1));
+  PERFORM freshet.unhush(hushed);
 END
 $$;
 
@@ -165,7 +168,7 @@ CREATE OR REPLACE FUNCTION freshet.show_change(part regclass) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', part);
-  EXECUTE format('GRANT SELECT ON %s TO %s', part, (SELECT relowner::regrole FROM pg_class WHERE oid = part));
+  PERFORM freshet.run_quietly(format('GRANT SELECT ON %s TO %s', part, (SELECT relowner::regrole FROM pg_class WHERE oid = part)));
 END
 $$;
 

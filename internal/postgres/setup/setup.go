@@ -42,7 +42,7 @@ var files embed.FS
 
 // parts are the files of the script's first transaction, in its order.
 var parts = []string{
-	"preflight", "trust", "records", "intruders", "duplicates", "callers", "former", "naming", "identity", "address", "admission", "badges", "resets", "runs", "disk", "view", "lookups", "shard", "hash", "owner", "route", "buckets",
+	"preflight", "trust", "records", "quiet", "intruders", "duplicates", "callers", "former", "naming", "identity", "address", "admission", "badges", "resets", "runs", "disk", "view", "lookups", "shard", "hash", "owner", "route", "buckets",
 	"mending", "snapshot", "bar", "triggers", "fitness", "code", "lift", "confine", "restores", "events", "vet",
 	"keys", "reads", "partitions", "publication", "durability", "confirmations", "rest", "promotion", "history", "guard", "token", "move", "grants", "finish",
 }
@@ -188,6 +188,14 @@ func SQL(spec config.Spec, shard keyspace.Shard, role string, moved ...keyspace.
 	return strings.Join(append(script, transaction(fmt.Sprintf("CALL freshet.finish_setup(%d);", Format))), "\n")
 }
 
+// hushSQL does what freshet.hush does, which a first set-up has yet to make.
+const hushSQL = `DO $$ BEGIN
+  PERFORM set_config(name, quiet, true) FROM (VALUES ('event_triggers', 'off'), ('session_replication_role', 'replica')) AS way(name, quiet)
+  WHERE current_setting(name, true) IS NOT NULL AND has_parameter_privilege(name, 'SET')
+    AND EXISTS (SELECT FROM pg_event_trigger WHERE evtname NOT IN ('freshet', 'freshet_lift', 'freshet_drop') AND evtenabled <> 'D') LIMIT 1;
+END $$;
+`
+
 // transaction wraps statements in one that does not depend on the session's settings.
 func transaction(statements string) string {
 	return `BEGIN ISOLATION LEVEL READ COMMITTED;
@@ -196,5 +204,5 @@ SET LOCAL client_min_messages = warning;
 SET LOCAL search_path = pg_catalog, pg_temp;
 SET LOCAL jit = off;
 SET LOCAL lock_timeout = '10s';
-` + statements + "\nCOMMIT;\n"
+` + hushSQL + statements + "\nCOMMIT;\n"
 }

@@ -219,11 +219,13 @@ $$;
 CREATE OR REPLACE PROCEDURE freshet.drop_triggers()
 LANGUAGE plpgsql AS $$
 DECLARE
-  root pg_catalog.oid;
+  root   pg_catalog.oid;
+  hushed pg_catalog.text;
 BEGIN
   SET LOCAL search_path = pg_catalog, pg_temp; -- a procedure with a SET clause may not commit
   FOR root IN SELECT DISTINCT coalesce(pg_partition_root(part)::oid, part) FROM (SELECT freshet.triggered() UNION SELECT freshet.barred()) AS found(part) LOOP
     SET LOCAL freshet.mending = on;
+    PERFORM freshet.hush();
     SET LOCAL synchronous_commit = local; -- as in freshet.install
     PERFORM freshet.lock_briefly(ARRAY(SELECT freshet.tree(root)), 'ACCESS EXCLUSIVE');
     PERFORM freshet.unguard(parts), freshet.unbar(parts) FROM (SELECT ARRAY(SELECT freshet.tree(root))) AS tree(parts);
@@ -231,10 +233,12 @@ BEGIN
     SET LOCAL search_path = pg_catalog, pg_temp;
   END LOOP;
   SET LOCAL freshet.mending = on;
+  hushed := freshet.hush();
   PERFORM freshet.put_birthmarks(unnest(freshet.cached_relations()), false);
   PERFORM freshet.set_name_slot(NULL);
   SET LOCAL client_min_messages = warning;
   DROP PUBLICATION IF EXISTS freshet_partitions;
+  PERFORM freshet.unhush(hushed);
 END
 $$;
 
@@ -294,7 +298,7 @@ CREATE OR REPLACE FUNCTION freshet.put_stamp(part regclass) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF freshet.last_stamp(part) IS DISTINCT FROM freshet.stamp(part) THEN
-    EXECUTE format('COMMENT ON TRIGGER freshet_insert ON %s IS %L', part, freshet.stamp(part));
+    PERFORM freshet.run_quietly(format('COMMENT ON TRIGGER freshet_insert ON %s IS %L', part, freshet.stamp(part)));
   END IF;
 END
 $$;

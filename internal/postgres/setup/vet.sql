@@ -56,7 +56,7 @@ BEGIN
     IF (SELECT relkind IN ('r', 'p') FROM pg_class WHERE oid = newcomer) THEN
       EXECUTE format('LOCK %s IN SHARE UPDATE EXCLUSIVE MODE', newcomer);
     ELSE -- LOCK takes only tables. This changes nothing, and takes the same lock.
-      EXECUTE format('COMMENT ON %s %s IS %L', (pg_identify_object('pg_class'::regclass, newcomer, 0)).type, newcomer, obj_description(newcomer, 'pg_class'));
+      PERFORM freshet.run_quietly(format('COMMENT ON %s %s IS %L', (pg_identify_object('pg_class'::regclass, newcomer, 0)).type, newcomer, obj_description(newcomer, 'pg_class')));
     END IF;
     IF freshet.keeps_snapshot() AND freshet.misses_commits() THEN
       RAISE 'this transaction may not see all the indexes of %, which nodes are to read; run it again after BEGIN ISOLATION LEVEL READ COMMITTED', newcomer
