@@ -103,6 +103,24 @@ BEGIN
 END
 $$;
 
+-- A tool that syncs a schema drops whatever it does not know. A restore, a set-up and the removal of the whole schema may do so.
+CREATE OR REPLACE FUNCTION freshet.keep_own_relations() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  dropped text;
+BEGIN
+  SELECT object_identity INTO dropped FROM pg_event_trigger_dropped_objects()
+  WHERE original AND schema_name = 'freshet' AND object_type IN ('table', 'table column', 'table constraint', 'sequence', 'view', 'materialized view')
+    AND NOT address_names[2] ^@ 'as_owner_'; -- see freshet.evaluate_as_owner
+  IF FOUND AND NOT freshet.runs_a_dump() AND NOT freshet.mending() THEN
+    RAISE '% is Freshet''s, and its reads and tokens need it; make the tool that drops it ignore schema freshet, '
+      'or to remove Freshet run CALL freshet.drop_triggers() and then DROP SCHEMA freshet CASCADE', dropped
+      USING ERRCODE = 'dependent_objects_still_exist',
+        HINT = 'To drop something that is not the set-up''s, first move it out with ALTER ... SET SCHEMA.';
+  END IF;
+END
+$$;
+
 -- Any drop may take a cached table's column, index or partition with it. PostgreSQL does not say whose those were, but it has locked the table.
 -- DROP SCHEMA freshet CASCADE has taken this function away by the time that it would be called.
 CREATE OR REPLACE FUNCTION freshet.follow_drop() RETURNS event_trigger
@@ -112,6 +130,10 @@ DECLARE
   changed oid[];
   part    text;
 BEGIN
+  IF TG_TAG IN ('DROP TABLE', 'DROP SEQUENCE', 'DROP VIEW', 'DROP MATERIALIZED VIEW', 'ALTER TABLE')
+      AND EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE schema_name = 'freshet') THEN
+    PERFORM freshet.keep_own_relations();
+  END IF;
   IF to_regnamespace('freshet') IS NULL OR NOT EXISTS (SELECT FROM pg_event_trigger_dropped_objects()
       WHERE NOT is_temporary AND object_type IN ('table', 'foreign table', 'table column', 'index', 'trigger')) THEN
     RETURN;
