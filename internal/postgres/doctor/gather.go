@@ -61,7 +61,8 @@ type server struct {
 	// Hidden lists the set-up's tables that have row security.
 	Hidden []string `json:"hidden"`
 	// BlindOwner is the role with whose rights tokens look at the replicas, if it cannot see their positions.
-	BlindOwner string `json:"blind_owner"`
+	BlindOwner  string       `json:"blind_owner"`
+	StrayOwners []strayOwner `json:"stray_owners"`
 	// ViaRoot says that the publication hides which partition a change is to.
 	ViaRoot bool `json:"via_root"`
 	// MayUseReserved says that the role may use reserved_connections.
@@ -132,6 +133,7 @@ var serverSQL = `SELECT json_build_object(
   'hidden', (SELECT json_agg('freshet.' || relname) FROM pg_class WHERE relnamespace = to_regnamespace('freshet') AND relrowsecurity),
   'blind_owner', (SELECT min(proowner::regrole::text) FROM pg_proc WHERE pronamespace = to_regnamespace('freshet')
     AND proname IN ('await_quorum', 'confirmations', 'replay_rests') AND NOT pg_has_role(proowner, 'pg_read_all_stats', 'USAGE')),
+  'stray_owners', ` + strayOwnersSQL + `,
   'via_root', EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN pg_class c ON c.oid = prrelid
     WHERE pubname = 'freshet' AND pubviaroot AND relkind = 'p'),
   'free_senders', current_setting('max_wal_senders')::int

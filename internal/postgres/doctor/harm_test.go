@@ -126,7 +126,7 @@ func TestTheRightThatTokensNeedIsChecked(t *testing.T) {
 	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1})
 	shard.Exec(`CREATE ROLE "Owner"; GRANT USAGE ON SCHEMA freshet TO "Owner"; ALTER FUNCTION freshet.await_quorum OWNER TO "Owner"`)
 	const grant = `GRANT pg_read_all_stats TO "Owner"`
-	expect(t, shard.Spec, grant)
+	expect(t, shard.Spec, grant, `role "Owner" owns 1 object`)
 	shard.Exec(grant)
-	expect(t, shard.Spec)
+	expect(t, shard.Spec, `role "Owner" owns 1 object`)
 }

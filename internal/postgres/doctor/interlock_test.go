@@ -99,5 +99,5 @@ func TestReservedConnectionsAreRequiredOnlyWhereAFailoverCanHappen(t *testing.T)
 	expect(t, shard.Spec, "warning: shard 0: member s0m0 reserves no connections")
 	// A managed service has no superuser, and may fail over to a standby that nobody sees.
 	shard.Exec("CREATE ROLE tenant; ALTER FUNCTION freshet.disk_mark OWNER TO tenant")
-	expect(t, shard.Spec, "fault: shard 0: member s0m0 reserves no connections")
+	expect(t, shard.Spec, "fault: shard 0: member s0m0 reserves no connections", "role tenant owns 1 object")
 }

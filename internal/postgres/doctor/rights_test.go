@@ -1,7 +1,12 @@
 package doctor
 
 import (
+	"errors"
+	"slices"
+	"strings"
 	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
@@ -23,6 +28,40 @@ func TestASetUpThatGivesAwayRightsIsShown(t *testing.T) {
 		expect(t, shard.Spec, finding)
 		shard.Exec(setup.SQL(shard.Spec, 0, pgshard.TierRole))
 		expect(t, shard.Spec)
+	}
+}
+
+func TestAnotherOwnerOfTheSetUpsObjectsIsNamedWithAFixThatWorks(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{})
+	shard.Exec("CREATE ROLE app; ALTER TABLE trips OWNER TO app")
+	const (
+		routines  = "SELECT format('ALTER ROUTINE %s OWNER TO app', oid::regprocedure) FROM pg_proc WHERE pronamespace = 'freshet'::regnamespace"
+		relations = "SELECT format('ALTER TABLE %s OWNER TO app', oid::regclass) FROM pg_class WHERE relnamespace = 'freshet'::regnamespace AND relkind <> 'i'"
+		schema    = "SELECT 'ALTER SCHEMA freshet OWNER TO app'"
+	)
+	script, owner := setup.SQL(shard.Spec, 0, pgshard.TierRole), pgtest.Value[string](t, shard.Primary(), "SELECT current_user::text")
+	for given, advice := range map[string]string{
+		routines:                         "freshet.owners_trusted=on",
+		relations:                        "freshet.owners_trusted=on",
+		routines + " UNION " + relations: "freshet.owners_trusted=on",
+		schema:                           "ALTER SCHEMA freshet OWNER TO",
+	} {
+		shard.Exec(pgtest.Value[string](t, shard.Primary(), "SELECT string_agg(command, ';') FROM ("+given+") AS given(command)"))
+		names := func(f Finding) bool { return strings.Contains(f.Problem, " app ") && strings.Contains(f.Fix, advice) }
+		if report := Examine(t.Context(), shard.Spec, nil); !slices.ContainsFunc(report.Findings, names) {
+			t.Errorf("after %s: %+v", given, report)
+		}
+		if refusal, ok := errors.AsType[*pgconn.PgError](shard.Primary().Exec(t.Context(), script)); !ok || !strings.Contains(refusal.Hint, advice) {
+			t.Errorf("after %s the set-up gives %+v", given, refusal)
+		}
+		if given == schema {
+			shard.Exec("ALTER SCHEMA freshet OWNER TO " + owner)
+		} else {
+			shard.Exec("SET freshet.owners_trusted = on;" + script)
+		}
+		expect(t, shard.Spec)
+		shard.Exec("SET ROLE app; INSERT INTO trips VALUES (1); TRUNCATE trips; ALTER TABLE trips ADD tip int; ALTER TABLE trips DROP tip")
 	}
 }
 

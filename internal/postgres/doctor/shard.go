@@ -91,6 +91,7 @@ func judgeSetUp(n notes, spec config.Spec, shard keyspace.Shard, lead *member, p
 		unless = "if no node caches " + strings.Join(surplus, " or ") + ", which this unpublishes, "
 	}
 	rerun = unless + rerun
+	judgeOwners(n, lead.server.StrayOwners, rerun)
 	if hidden := lead.server.Hidden; len(hidden) > 0 {
 		n.fault("row security hides "+strings.Join(hidden, " and ")+" from the cache and from writers", rerun+", which turns that off")
 		return // all else would look as if there were no set-up
