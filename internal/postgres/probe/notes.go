@@ -3,6 +3,7 @@ package probe
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -20,8 +21,10 @@ func loadNotes(ctx context.Context, conn *pgconn.PgConn) (notes []origin.Note, e
 	if rows, err = postgres.Query(ctx, conn, "SELECT coalesce(freshet.runs(), 'null')"); err != nil {
 		return nil, err
 	}
-	err = json.Unmarshal([]byte(rows[0][0]), &notes)
-	return notes, err
+	if err := json.Unmarshal([]byte(rows[0][0]), &notes); err != nil {
+		return nil, fmt.Errorf("the sequences in schema freshet have been altered (%w); run the output of freshet setup on the primary", err)
+	}
+	return notes, nil
 }
 
 // ruleOutReset reports whether the notes show the present run to have gone on in the last one's segment.

@@ -10,6 +10,8 @@ BEGIN
   ELSIF NOT freshet.holds_writes() THEN
     PERFORM freshet.set_name_slot(NULL), freshet.note_run();
   END IF;
+  PERFORM freshet.note_run() WHERE NOT freshet.notes_make_sense();
+  PERFORM freshet.show_restore(freshet.cached_relations()) WHERE current_setting('freshet.was_garbled')::boolean;
   IF first AND freshet.holds_writes() THEN
     RAISE INFO 'after a failover, writes to cached tables will fail until a Freshet node reaches the new primary; see docs/interlock.md'
       USING DETAIL = CASE WHEN (current_setting('freshet.setup')::jsonb->'replicas')::integer = 0

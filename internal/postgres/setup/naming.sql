@@ -46,7 +46,7 @@ $$;
 CREATE SEQUENCE IF NOT EXISTS freshet.named_by_slot MINVALUE 0;
 
 CREATE OR REPLACE FUNCTION freshet.lacks_name_slot() RETURNS boolean LANGUAGE sql
-  RETURN pg_sequence_last_value('freshet.named_by_slot') IS NOT DISTINCT FROM 1 AND NOT EXISTS (SELECT FROM freshet.name_slots());
+  RETURN coalesce(pg_sequence_last_value('freshet.named_by_slot'), 0) > 0 AND NOT EXISTS (SELECT FROM freshet.name_slots());
 
 -- Leaves both marks.
 CREATE OR REPLACE FUNCTION freshet.name_directory() RETURNS void

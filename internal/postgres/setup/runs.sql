@@ -125,9 +125,11 @@ CREATE OR REPLACE FUNCTION freshet.notes_made() RETURNS bigint LANGUAGE sql RETU
 CREATE OR REPLACE FUNCTION freshet.note_run() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  made bigint := freshet.notes_made();
+  made bigint;
   own  record;
 BEGIN
+  PERFORM freshet.void_notes() WHERE NOT freshet.notes_make_sense();
+  made := freshet.notes_made();
   PERFORM freshet.check_address(), freshet.renew_mark();
   FOR own IN SELECT * FROM freshet.notes(made) WHERE note > made LOOP
     PERFORM setval(freshet.note_field(own.note, 'booted'), own.booted), setval(freshet.note_field(own.note, 'began'), own.began),
@@ -194,9 +196,8 @@ END
 $$;
 
 -- A primary's notes as nodes take them: see origin.Note.
-CREATE OR REPLACE FUNCTION freshet.runs() RETURNS json
-LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-  SELECT freshet.check_caller('runs');
+CREATE OR REPLACE FUNCTION freshet.noted_runs() RETURNS json
+LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
   SELECT json_agg(json_build_object('Booted', booted, 'Began', began, 'Made', note <= made,
     'Reach', CASE WHEN note <= made THEN pg_sequence_last_value(freshet.note_field(note, 'reach')) END,
     'GuardedFrom', CASE WHEN freshet.holds_writes() THEN pg_sequence_last_value('freshet.guarded_from') ELSE 9223372036854775807 END,
@@ -209,4 +210,12 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   FROM (SELECT *, lag(marks) OVER (ORDER BY note) AS before, note = max(note) OVER () AS last
     FROM freshet.notes_made() made, freshet.notes(made)) notes, freshet.run_marks() own
   WHERE (SELECT NOT pg_is_in_recovery())
+$$;
+
+CREATE OR REPLACE FUNCTION freshet.runs() RETURNS json
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM freshet.check_caller('runs');
+  RETURN CASE WHEN pg_is_in_recovery() THEN NULL WHEN freshet.notes_make_sense() THEN freshet.noted_runs() ELSE freshet.voided_runs() END;
+END
 $$;

@@ -67,6 +67,18 @@ func TestAStoreGrowsWithoutABucketGettingTwoOwners(t *testing.T) {
 	expect(t, old, owned, "1@1 7@1 9@1 15@1")
 }
 
+func TestAShardThatWasSplitUnevenlyIsNotTakenForAGarbledOne(t *testing.T) {
+	t.Parallel()
+	spec := specOf(3)
+	m := start(t, spec, 0)
+	spec.Routing.Buckets = 16
+	for range 2 {
+		pgtest.Exec(t, m, setup.SQL(spec, 0, pgshard.TierRole))
+	}
+	expect(t, m, "SELECT string_agg(bucket::text, ' ' ORDER BY bucket) FROM freshet.ownership", "0 3 6 8 11 14")
+	expect(t, m, "freshet.table_restored()", "")
+}
+
 func TestBucketsAreNotSplitUnderRunningNodes(t *testing.T) {
 	t.Parallel()
 	spec := specOf(1)

@@ -62,7 +62,7 @@ BEGIN
     INSERT INTO freshet.ownership
       SELECT b, want.epoch, moved IS NULL FROM generate_series(0, want.buckets - 1) b
         LEFT JOIN jsonb_array_elements_text(setup->'moved') moved ON moved::integer = b
-      WHERE b % want.initial_shards = want.id;
+      WHERE b % want.initial_shards = want.id ON CONFLICT DO NOTHING;
     INSERT INTO freshet.confirmed (shard, epoch) VALUES (want.id, want.epoch) ON CONFLICT DO NOTHING;
     IF FOUND THEN
       UPDATE freshet.confirmed SET writer = xmin WHERE writer <> xmin; -- as in freshet.confirm

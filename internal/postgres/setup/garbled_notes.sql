@@ -1,0 +1,62 @@
+-- A job that raises or resets every sequence also reaches the notes of runs.sql, which could then vouch for a lost write.
+-- So notes count only while they make sense. Otherwise they are void, as if they had come by a dump, and earlier tokens get LOST.
+
+-- It keeps one value, so it shows any such job.
+DO $$
+BEGIN
+  IF to_regclass('freshet.untouched') IS NULL THEN
+    CREATE SEQUENCE freshet.untouched;
+    PERFORM setval('freshet.untouched', 424242);
+  ELSIF NOT EXISTS (SELECT FROM freshet.shard) AND pg_sequence_last_value('freshet.untouched') IS NULL THEN
+    PERFORM setval('freshet.untouched', 424242); -- It came by a schema-only dump.
+  END IF;
+END
+$$;
+
+-- For a primary. Each note must be whole, have values of the right size, and end before the next in its log begins.
+CREATE OR REPLACE FUNCTION freshet.notes_make_sense() RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  untouched bigint  := pg_sequence_last_value('freshet.untouched');
+  noted     boolean := pg_sequence_last_value('freshet.noted') IS NOT NULL; -- read first, as it is written last
+  made      bigint  := freshet.notes_made();
+  own       bigint;
+BEGIN
+  IF untouched IS DISTINCT FROM 424242 AND (untouched IS NOT NULL OR EXISTS (SELECT FROM freshet.shard)) THEN
+    RETURN false;
+  ELSIF made > 1::bigint << 40 OR (made = 0 AND noted) THEN
+    RETURN false;
+  END IF;
+  own := freshet.run_marks();
+  RETURN NOT EXISTS (
+    WITH ring AS MATERIALIZED (
+      SELECT note, field[1] AS booted, field[2] AS began, field[3] AS marks, field[4] AS link, field[5] AS label, field[6] AS reach
+      FROM generate_series(greatest(1, made - 14), made) note, LATERAL (SELECT ARRAY(
+        SELECT pg_sequence_last_value(freshet.note_field(note, name)) FROM unnest('{booted, began, marks, link, label, reach}'::text[]) name) OFFSET 0) AS fields(field))
+    SELECT FROM (SELECT *, lead(began) OVER (ORDER BY note) AS next_began, lead(marks, 1, own) OVER (ORDER BY note) AS next_marks FROM ring) notes
+    WHERE num_nulls(booted, began, marks) > 0 OR marks >> 61 <> 0 OR link > 2 OR label >> 23 <> 0
+      OR (marks >> 21 = next_marks >> 21 AND greatest(began, reach) > coalesce(next_began,
+        CASE WHEN booted <> freshet.booted() THEN pg_last_wal_replay_lsn() END - '0/0', pg_current_wal_insert_lsn() - '0/0')));
+END
+$$;
+
+-- Leaves one note, of other contents. A writer that comes here late can only cost more tokens their record.
+CREATE OR REPLACE FUNCTION freshet.void_notes() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM setval(freshet.note_field(1, field), (field IN ('booted', 'began'))::integer) FROM unnest('{booted, began, marks, link, label, reach}'::text[]) field;
+  PERFORM setval(freshet.note_field(2, 'reach'), 0);
+  PERFORM setval('freshet.notes_made', 1);
+  PERFORM setval('freshet.untouched', 424242);
+  RAISE LOG 'freshet: its sequences had been altered, so earlier tokens get LOST';
+END
+$$;
+
+-- What freshet.runs gives until then.
+CREATE OR REPLACE FUNCTION freshet.voided_runs() RETURNS json
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN json_build_array(json_build_object('Booted', 1, 'Began', 1, 'Made', true, 'Replaced', true, 'Upgraded', true, 'Recovered', true),
+    json_build_object('Booted', freshet.booted(), 'Began', freshet.log_end() - '0/0', 'Contents', freshet.contents_id(), 'Recovered', true, 'Badges', freshet.listed_badges()));
+END
+$$;
