@@ -4,8 +4,7 @@ Why Freshet is built as it is. Each file has a problem, the options, what was me
 Its figures belong to the commit and machine that it names, and are not kept up to date: the current
 ones are in [docs/performance.md](../docs/performance.md).
 
-[bugs/](bugs) has a file for each bug, named by its id: who found it, how it showed, its cause, the fix, what that cost, and its test.
-The open ones are the [known issues](../docs/known-issues.md).
+[bugs/](bugs/README.md) has a file for each bug, with an index by lesson and by kind. [The changelog](../CHANGELOG.md#releases) says which commits are releases.
 
 | The design | Question |
 | --- | --- |
@@ -34,6 +33,7 @@ The open ones are the [known issues](../docs/known-issues.md).
 | [choosing-a-group](choosing-a-group.md) | Which group does a Go client read? |
 | [flat-record](flat-record.md) | How do a node and a local reader share one path for a hit? |
 | [zones](zones.md) | What does a lost zone cost? |
+| [quick-joining](quick-joining.md) | Why did nodes that start together wait for each other? |
 | [cold-start](cold-start.md) | Why did a cold start collapse? |
 | [discovery](discovery.md) | How do a shard's members come from Patroni? |
 | [one-table](one-table.md) | How is one table's trouble kept from its shard? |

@@ -47,7 +47,7 @@ Nodes guessed between them, and were wrong both ways. Keepers now rule the first
 
 Two differences stay. A run that wrote no cached row has no note, so its readers are kept if a node watched it end. To keep them as far as a feed had shown no write failed seed 96 of the scouts' faults, where a fill was ahead. A write or a note counts against them only if it lies before the next fork (seeds 20004445 and 20004902). And a replica's bound may lie one byte into a record that a crash tore.
 
-The cost: a replica that the primary does not show by name, as in a cascade, has its commits wait for a probe of the primary. Beside a keeper of def741c, a read just after a restart can still get a needless `LOST`.
+The cost: a replica that the primary does not show by name, as in a cascade, has its commits wait for a probe of the primary. Beside a keeper of def741c, a read just after a restart could still get a needless `LOST`. Nodes no longer run beside that release.
 
 The judge's `cannotBeShown` is gone. What it allows now is the open [U302](U302.md), [each with its two histories](../lost-limits.md#the-alarms-that-the-judge-allows).
 `TestReplicasBringNoLogOfARestartThatNoKeeperHasSeen` fails without either of the first two steps.

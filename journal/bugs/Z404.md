@@ -16,8 +16,7 @@ That left nodes with no etcd. But `freshet.token` waits until the replicas have 
 The Go client's token waits only by its record's commit. If that fails, it now says so by lying two bytes past a record's end, and keeps the excuse. So does every token under def741c's set-up.
 The simulator's tokens wait for no replica, so each that lies past its commit is now of that kind.
 
-## Still open
-Under def741c's set-up no token says that it waited, so with no etcd the restart still forgets the loss. To take the excuse from those tokens too would give `LOST` at ordinary quorum failovers until the set-up is renewed. That was not built.
+Under def741c's set-up no token says that it waited, so with no etcd the restart still forgot the loss. Since 014b2528, nodes serve no shard with that set-up.
 
 ## Cost
 One more field in the account, which def741c ignores, and a write to etcd when it changes. def741c's Go client now also waits for the replicas to have its token's position.
@@ -26,4 +25,4 @@ One more field in the account, which def741c ignores, and a write to etcd when i
 `TestANodeThatStartsRemembersWhatTheRunAcknowledgedWithNoQuorum` failed before. A first fix only read the account, and the tester's script showed that it was never written.
 
 `TestANodeWithoutEtcdThatRestartsReportsTheLossOfAWriteThatOnlyACloneHad` gave the older row in 4 runs of 4 before the second fix, and passes.
-`TestThatLossIsReportedUnderSetUpFormat4` is expected to fail, as it did in 4 runs of 4.
+`TestANodeThatFindsAnOlderSetUpSaysToRunTheNewOne` shows the refusal.
