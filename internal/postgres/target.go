@@ -6,11 +6,9 @@
 package postgres
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"net"
 	"slices"
 	"strings"
@@ -135,40 +133,6 @@ func Dial(ctx context.Context, cfg *pgconn.Config) (*pgconn.PgConn, error) {
 		return nil, dialError{err}
 	}
 	return conn, nil
-}
-
-// LogIn is Dial with each of a URL's logins in turn, until one is not refused. If all are, it returns the first refusal.
-// The password may change between two tries, to one that was tried already. So all but the last get a second.
-func LogIn(ctx context.Context, cfg *pgconn.Config, url string, logins config.Logins) (*pgconn.PgConn, error) {
-	const invalidAuthorization, refusedByPgBouncer = "28", "08P01"
-	if logins == nil {
-		return Dial(ctx, cfg)
-	}
-	var refusal error
-	for login := range withSecondTries(logins(url)) {
-		attempt := cfg.Copy()
-		attempt.User, attempt.Password = cmp.Or(login.User, cfg.User), cmp.Or(login.Password.Reveal(), cfg.Password)
-		attempt.Database = cmp.Or(cfg.Database, cfg.User)
-		conn, err := Dial(ctx, attempt)
-		if code := SQLState(err); !strings.HasPrefix(code, invalidAuthorization) && code != refusedByPgBouncer {
-			return conn, err
-		}
-		refusal = cmp.Or(refusal, err)
-	}
-	return nil, refusal
-}
-
-func withSecondTries(logins iter.Seq[config.Login]) iter.Seq[config.Login] {
-	return func(yield func(config.Login) bool) {
-		var tried []config.Login
-		for login := range logins {
-			if !yield(login) {
-				return
-			}
-			tried = append(tried, login)
-		}
-		slices.Values(tried[:max(len(tried)-1, 0)])(yield)
-	}
 }
 
 type dialError struct{ error }

@@ -14,7 +14,7 @@ A node knew one password, so either order left such a gap.
 A node with only a wrong password still refuses: a server that rejects its login could be another one at the same address.
 
 ## Cost
-A refused login before each connection, from the change until the old password is removed.
+One refused login on each server. At first there was one before each connection: see [F147](F147.md).
 
 ## Test
 `TestNoStrictReadIsRefusedWhenALoneServersPasswordChanges`. With only the old password listed, its second read is refused.
