@@ -140,7 +140,7 @@ func TestMistakesGetTheirLineAndCause(t *testing.T) {
 func TestASetUpDoesNotGuessTheRoutingThatAStoredFileLeftOut(t *testing.T) {
 	const two = "tables: [trips]\nshards: [{url: 'postgres://a'}, {url: 'postgres://b'}]\n"
 	path := filepath.Join(t.TempDir(), "f.yaml")
-	for routing, stated := range map[string]bool{"": false, "routing:": false, "routing: {buckets: 4}": false, "routing: {by: modulo}": true} {
+	for routing, stated := range map[string]bool{"": false, "routing: {buckets: 4}": false, "routing: {by: modulo}": true} {
 		if by := parse(t, two+routing).Spec.Routing.By; by != "modulo" {
 			t.Errorf("a node takes %q for %s", routing, by)
 		}

@@ -14,6 +14,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/freshet/freshet/internal/config/yamlhint"
+	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
 // Mistake is one thing wrong with a file. Load joins all that it finds.
@@ -88,7 +89,27 @@ func decode(path string, text []byte) (*document, *file, error) {
 	return doc, f, doc.err()
 }
 
+// DecodeRouting reads the value of a store's or a table's routing, as strictly as a file's.
+func DecodeRouting[T keyspace.Routing | TableRouting](text string, into *T) error {
+	var root yaml.Node
+	if err := yaml.Unmarshal([]byte(text), &root); err != nil {
+		return err
+	} else if root.IsZero() {
+		return errors.New("routing has no value")
+	}
+	doc := &document{lines: map[string]int{}}
+	doc.bind("routing", root.Content[0], reflect.ValueOf(into).Elem())
+	return doc.err()
+}
+
 func isNull(n *yaml.Node) bool { return n.ShortTag() == "!!null" }
+
+// lacksValue reports whether a setting has what a template leaves for a variable that is not set. No default may pass for what was meant.
+func lacksValue(setting string, n *yaml.Node) bool {
+	// The empty text can be a range's bound, and is how the Helm chart says that a node has no socket.
+	mayBeEmpty := strings.HasSuffix(setting, "]") || setting == "local"
+	return isNull(n) || (n.Kind == yaml.ScalarNode && n.Value == "" && !mayBeEmpty)
+}
 
 // bind stores a YAML value in a field of file. The library's own decoder would lose the lines,
 // name Go types in its messages, and quote the start of a misplaced secret.
@@ -101,11 +122,8 @@ func (d *document) bind(setting string, n *yaml.Node, into reflect.Value) {
 		into.Set(reflect.ValueOf(d.where(setting, n)))
 		return
 	}
-	if isNull(n) {
-		// An empty "tls:" or "etcd:" must not quietly turn that feature off.
-		if into.Kind() == reflect.Pointer {
-			d.fail(setting, "has no value; give it one or remove it")
-		}
+	if lacksValue(setting, n) {
+		d.fail(setting, "has no value; give it one or remove it")
 		return
 	}
 	switch into.Kind() {

@@ -126,7 +126,7 @@ func (c *tier) writeFile(name, text string) string {
 // storeConfig is the part of the configuration that all nodes share.
 func (c *tier) storeConfig() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "tables: [%s]\nacks: %s\n%s\nshards:\n", c.tables, c.acks, c.settings)
+	fmt.Fprintf(&text, "tables: [%s]\nacks: %s\n%s\nshards:\n", c.tables, cmp.Or(c.acks, "primary"), c.settings)
 	for _, s := range c.shards {
 		if s.patroni != nil {
 			fmt.Fprintf(&text, "  - %spatroni: ['%s']\n    url: %q\n", s.settings, strings.Join(s.patroni, "', '"), pgshard.TierURLAt(""))

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"go.yaml.in/yaml/v3"
-
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
@@ -32,9 +30,9 @@ func (q Request) placement() (placement, error) {
 		var err error
 		table, routing, own := strings.Cut(text, "={")
 		if own {
-			err = decode("{"+routing, &p.of(table).Routing)
+			err = config.DecodeRouting("{"+routing, &p.of(table).Routing)
 		} else {
-			err = decode(text, &p.store)
+			err = config.DecodeRouting(text, &p.store)
 		}
 		if err != nil {
 			return p, fmt.Errorf("--routing %q must be such as '{by: modulo, buckets: 200}' or 'users={by: hash, function: crc32}'", text)
@@ -52,12 +50,6 @@ func (q Request) placement() (placement, error) {
 		p.of(table).Reference = new(config.Reference)
 	}
 	return p, nil
-}
-
-func decode[T keyspace.Routing | config.TableRouting](text string, into *T) error {
-	decoder := yaml.NewDecoder(strings.NewReader(text))
-	decoder.KnownFields(true)
-	return decoder.Decode(into)
 }
 
 func (p placement) of(table string) *config.Table {
