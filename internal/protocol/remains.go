@@ -41,6 +41,8 @@ type Remains struct {
 	Unquorate wal.LSN `json:",omitempty"`
 	// TableRestored is as in origin.Ownership.
 	TableRestored wal.LSN `json:",omitempty"`
+	// Marks are those that restores have given the database, the present one last.
+	Marks []origin.RestoreMark `json:",omitempty"`
 	// Recorded is when it was put in etcd, by the clock of a node, or zero.
 	Recorded origin.ServerTime `json:",omitempty"`
 }

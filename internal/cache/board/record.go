@@ -6,6 +6,7 @@ import (
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -57,6 +58,8 @@ type State struct {
 	NewRunAt, FactsAt clock.Instant
 	ByPrimary         bool
 	Badge             keyspace.Badge
+	// Mark is the one that the database now puts in its tokens.
+	Mark origin.RestoreMark
 	// Confirmed is the last instant since which the log that the node follows has been shown to be the store's.
 	Confirmed clock.Instant
 	// The Current run had flushed as far as Held, and no further, at some time after Seen.
@@ -106,7 +109,7 @@ func (r *Record) Set(s *State) {
 	r.usable.set(s.Usable)
 	r.cutoff.set(s.Cutoff)
 	r.timeline.set(s.History.Timeline)
-	r.database.set(token.DatabaseOf(s.History.System))
+	r.database.set(token.DatabaseOf(s.History.System).After(s.Mark))
 	r.newRunAt.set(s.NewRunAt)
 	r.factsAt.set(s.FactsAt)
 	r.byPrimary.set(s.ByPrimary)

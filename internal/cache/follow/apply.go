@@ -48,6 +48,7 @@ func (s *Shard) adoptFacts(now clock.Instant, report *protocol.Report) bool {
 	before := s.Facts.Ownership
 	s.noteContents(report.Facts)
 	s.next.Lineage.RestoreTable(report.Facts.Ownership.TableRestored)
+	s.next.Lineage.NoteMark(report.Facts.Ownership.RestoreMark)
 	s.setFacts(*report.Facts)
 	if before != nil && before.Heritage != s.Facts.Ownership.Heritage {
 		// Its records were written anew, as from a dump. That is another run, though of the same server.

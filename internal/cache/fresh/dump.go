@@ -75,6 +75,36 @@ func (g *Lineage) RestoreTable(at wal.LSN) {
 // TableRestored returns that position, or zero.
 func (g *Lineage) TableRestored() wal.LSN { return g.tableRestored }
 
+// maxMarks bounds the marks that a lineage keeps. A part with an older one is judged as one of an unknown run.
+const maxMarks = 8
+
+// NoteMark takes the mark that the database now puts in its tokens.
+func (g *Lineage) NoteMark(mark origin.RestoreMark) {
+	if mark != g.mark() {
+		earlier := slices.DeleteFunc(slices.Clone(g.marks), func(m origin.RestoreMark) bool { return m == mark })
+		g.marks = append(earlier[max(0, len(earlier)+1-maxMarks):], mark)
+	}
+}
+
+func (g *Lineage) mark() origin.RestoreMark {
+	if len(g.marks) == 0 {
+		return 0
+	}
+	return g.marks[len(g.marks)-1]
+}
+
+// madeIn reports whether a part names a database system, before or after any restore that the node knows of. The part's position tells which of its writes are left.
+func (g *Lineage) madeIn(system wal.SystemID, part *token.Part) bool {
+	named := token.DatabaseOf(system)
+	return part.Database == named || slices.ContainsFunc(g.marks, func(mark origin.RestoreMark) bool { return part.Database == named.After(mark) })
+}
+
+// namesDatabase is Part.NamesDatabase, and also knows the parts that name only a restore.
+func (g *Lineage) namesDatabase(part *token.Part) bool {
+	onlyARestore := func(mark origin.RestoreMark) bool { return mark != 0 && part.Database == token.Unnamed.After(mark) }
+	return part.NamesDatabase() && !slices.ContainsFunc(g.marks, onlyARestore)
+}
+
 // floor is where the surviving writes of the present log begin, as far as is known.
 func (g *Lineage) floor() wal.LSN { return max(g.Restored().At, g.tableRestored) }
 

@@ -166,7 +166,7 @@ func (v *View) judgeStranger(part *token.Part, arrived clock.Instant) (fate, wal
 
 // mayPrecedeUpgrade reports whether a part can be from before an upgrade, which goes back to timeline 1 and takes up the log well past the old one's end.
 func (v *View) mayPrecedeUpgrade(part *token.Part) bool {
-	if part.Database == token.DatabaseOf(v.History.System) || part.Badge != 0 && v.Birthplace == v.History.System {
+	if v.Lineage.madeIn(v.History.System, part) || part.Badge != 0 && v.Birthplace == v.History.System {
 		return false
 	} else if len(v.History.Forks) > 0 {
 		return part.Position.LSN+v.Lineage.segment() < v.History.Forks[0].LSN

@@ -28,6 +28,8 @@ type Lineage struct {
 	notes []origin.Note
 	// tableRestored is as in origin.Ownership.
 	tableRestored wal.LSN
+	// marks are those that restores have given the database, the present one last.
+	marks []origin.RestoreMark
 	// astray names the replicas that have another log than the primary from astrayFrom on, under the same
 	// timeline number. If one is promoted, its history will not show what that discards.
 	astray     []string
@@ -364,7 +366,7 @@ func (g *Lineage) Discarded(booted origin.ServerTime, upper wal.LSN) bool {
 func (g *Lineage) find(part *token.Part) (found *run) {
 	for i := len(g.runs) - 1; i >= 0; i-- {
 		r := &g.runs[i]
-		if r.name != part.Incarnation || r.History.Timeline != part.Position.Timeline || !r.inDatabase(part) {
+		if r.name != part.Incarnation || r.History.Timeline != part.Position.Timeline || !g.inDatabase(r, part) {
 			continue
 		} else if g.isCurrent(i) {
 			return r
@@ -376,9 +378,9 @@ func (g *Lineage) find(part *token.Part) (found *run) {
 }
 
 // inDatabase reports whether a part is of the run's database. Its position has to tell if it names none.
-func (r *run) inDatabase(part *token.Part) bool {
-	if part.NamesDatabase() {
-		return part.Database == token.DatabaseOf(r.History.System)
+func (g *Lineage) inDatabase(r *run, part *token.Part) bool {
+	if g.namesDatabase(part) {
+		return g.madeIn(r.History.System, part)
 	}
 	return part.Position.LSN >= r.since
 }

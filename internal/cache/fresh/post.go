@@ -107,7 +107,7 @@ func (v *View) post(record *board.Record, old *View) {
 		Applied: v.Applied, Settled: v.Settled, Horizon: v.Horizon, Usable: v.Usable(),
 		Cutoff: v.cutoffPastFilters(), Ceilings: v.Ceilings, History: v.History,
 		NewRunAt: v.NewRunAt, FactsAt: v.FactsAt, ByPrimary: v.ByPrimary, Badge: v.Badge, Confirmed: v.confirmedAt(),
-		Current: g.Current, Held: g.progress.Held, Seen: g.progress.Seen, Runs: runs,
+		Mark: g.mark(), Current: g.Current, Held: g.progress.Held, Seen: g.progress.Seen, Runs: runs,
 	})
 	if old == nil || !slices.Equal(v.Tables, old.Tables) {
 		var tables []board.Table

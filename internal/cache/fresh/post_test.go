@@ -83,6 +83,9 @@ func (j jumble) view(id keyspace.Shard) *View {
 		v.Filters = []*Filtered{{End: j.lsn(), Keys: origin.NewFilter([]origin.KeyHash{origin.HashKey([]byte(j.table() + ":1"))})}}
 	}
 	g := &v.Lineage
+	if j.rarely() {
+		g.NoteMark(origin.RestoreMark(j.IntN(3)))
+	}
 	g.history, g.Unanimous, g.progress = v.History, j.instant(), Progress{Held: j.lsn(), Seen: j.instant()}
 	for range 1 + j.IntN(5) {
 		r := protocol.Run{Booted: j.booted(), History: j.history(), Start: wal.SeamAt(j.lsn()), Held: j.lsn(), Wrote: j.seam(), Kept: j.seam()}
@@ -134,7 +137,7 @@ func (j jumble) part() token.Part {
 	p := token.Part{Shard: keyspace.Shard(j.IntN(3)), Epoch: j.epoch(), Position: wal.Position{Timeline: j.timeline(), LSN: j.lsn()},
 		Incarnation: token.IncarnationOf(j.booted()), Exact: j.IntN(2) == 0}
 	if j.rarely() {
-		p.Badge, p.Database = keyspace.LeastBadge+keyspace.Badge(j.IntN(2)), token.DatabaseOf(wal.SystemID(1+j.IntN(2)))
+		p.Badge, p.Database = keyspace.LeastBadge+keyspace.Badge(j.IntN(2)), token.DatabaseOf(wal.SystemID(1+j.IntN(2))).After(origin.RestoreMark(j.IntN(3)))
 	}
 	if !j.rarely() {
 		p.Key, _ = token.EncodeKey(nil, []byte(j.table()+":1"))

@@ -20,7 +20,7 @@ func (v *View) hasRecordOf(part *token.Part) bool {
 		return false
 	}
 	for i, note := range g.notes {
-		ours := !note.Replaced && (note.Upgraded || part.Database == 0 || part.Database == token.DatabaseOf(v.History.System))
+		ours := !note.Replaced && (note.Upgraded || !g.namesDatabase(part) || g.madeIn(v.History.System, part))
 		if ours && token.IncarnationOf(note.Booted) == part.Incarnation && part.Asks() <= note.Reach {
 			return !g.resetSince(i) && part.Asks() <= g.Resumed()
 		}

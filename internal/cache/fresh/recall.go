@@ -67,6 +67,9 @@ func (g *Lineage) Recall(badge keyspace.Badge, current protocol.Incarnation, sin
 	then.Follow(current)
 	g.Learn(then.Earlier())
 	g.Restore(then.Restored())
+	for _, mark := range append(slices.Clip(account.Marks), g.mark()) {
+		g.NoteMark(mark)
+	}
 	g.NoteRolledBack(then.RolledBack())
 	if account.Badge == badge && account.History.System == g.history.System && heritage != 0 && !heritage.SameTable(current.Heritage) {
 		g.RestoreSince(contentsOf(account.Notes), protocol.Restored{Heritage: current.Heritage, At: since})
@@ -107,7 +110,7 @@ func (g *Lineage) awaitsRecall(part *token.Part) bool {
 
 // lineageOf returns the lineage of the node that gave an account.
 func lineageOf(account *protocol.Remains) Lineage {
-	g := Lineage{history: account.History, segmentBytes: account.Segment, notes: account.Notes, tableRestored: account.TableRestored}
+	g := Lineage{history: account.History, segmentBytes: account.Segment, notes: account.Notes, tableRestored: account.TableRestored, marks: account.Marks}
 	for _, r := range account.Runs {
 		g.runs = append(g.runs, run{Run: r, name: token.IncarnationOf(r.Booted)})
 	}

@@ -31,7 +31,7 @@ func (l *Layout) remains(id keyspace.Shard) (protocol.Remains, bool) {
 	g := v.Lineage
 	g.edit()
 	r := protocol.Remains{Shard: id, Badge: v.Badge, History: v.History, Birthplace: v.Birthplace, Quorum: v.Quorum, Segment: g.segmentBytes, Notes: g.notes,
-		TableRestored: g.tableRestored, Unquorate: max(g.progress.Unquorate, g.progress.recalled)}
+		TableRestored: g.tableRestored, Marks: g.marks, Unquorate: max(g.progress.Unquorate, g.progress.recalled)}
 	for _, known := range g.runs {
 		r.Runs = append(r.Runs, known.Run)
 		if g.Current != 0 {
@@ -145,7 +145,7 @@ func (k *Knowledge) RecallRemains(all []protocol.Remains) {
 
 // names reports whether a part names the shard by its badge, or failing that by its database.
 func (r *removal) names(part *token.Part) bool {
-	return part.Badge != 0 && part.Badge == r.Badge || part.Badge == 0 && part.Database == token.DatabaseOf(r.History.System)
+	return part.Badge != 0 && part.Badge == r.Badge || part.Badge == 0 && r.view.Lineage.madeIn(r.History.System, part)
 }
 
 // postdates reports whether the account is known to be of a part's shard, and later than the part. Only then
@@ -157,7 +157,7 @@ func (r *removal) postdates(part *token.Part) bool {
 	at, timeline := part.Position, r.History.Timeline
 	behind := at.Timeline < timeline || at.LSN < r.view.Lineage.progress.Held
 	hadBuckets := at.Timeline > timeline && (len(part.Key) > 0 || part.Epoch > r.Epoch)
-	ofAnotherLog := part.Database == token.DatabaseOf(r.History.System) && (behind || hadBuckets)
+	ofAnotherLog := r.view.Lineage.madeIn(r.History.System, part) && (behind || hadBuckets)
 	return r.Emptied && r.names(part) && (part.Epoch < r.Epoch || ofAnotherLog)
 }
 

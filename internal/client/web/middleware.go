@@ -100,7 +100,7 @@ func (w *tokenWriter) stamp() {
 		}
 	}
 	if text != "" && mayBeShared(w.request.Method, header) {
-		text = token.ForWholeShards(text)
+		text = token.WithoutKeys(text)
 	}
 	// Not every caller leaves a stranger's notes alone, so a response that asks to be kept has no report of a loss.
 	kept := mayBeShared("", header) && header.Get("Cache-Control") != "no-cache"

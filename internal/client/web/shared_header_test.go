@@ -8,9 +8,9 @@ import (
 	"github.com/freshet/freshet"
 )
 
-// Only that position tells of a dump that was restored between the two writes.
-func TestAResponseThatMayBeSharedKeepsAWritersOldestPosition(t *testing.T) {
-	oldest, newest := positions(writtenLog, 0, 1, 8), positions(writtenLog, 0, 1, 16)
+// The two parts differ in their Database, which a dump's restore changes.
+func TestAResponseThatMayBeSharedKeepsAPositionFromBeforeARestore(t *testing.T) {
+	const oldest, newest = "f1.0.10000100000000100001.3787152995.8", "f1.0.10000200000000100001.3787152995.10"
 	request, response := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
 	request.Header.Set(freshet.TokenHeader, oldest+".YQ,"+newest+".Yg")
 	new(freshet.Client).Middleware(adding(t, "")).ServeHTTP(response, request)

@@ -233,9 +233,13 @@ type Ownership struct {
 	Native bool
 	// TableRestored is where a cached table was last made anew, as from a dump, or zero. What was written before may be gone.
 	TableRestored wal.LSN
+	RestoreMark   RestoreMark `codec:"ignorable"`
 	// Confirmed is zero if the shard has no such record.
 	Confirmed Confirmation
 }
+
+// RestoreMark is a number that every restore of a dump changes. It is zero until the first, and under set-up format 5.
+type RestoreMark uint32
 
 // Heritage identifies the very row that holds a shard's badge. It outlives pg_upgrade, and not a dump or a new set-up.
 type Heritage uint64

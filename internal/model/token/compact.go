@@ -117,8 +117,8 @@ func oldestOf(era []Part) Part {
 	return oldest
 }
 
-// outlasts reports whether a writer's oldest part stays beside one for the whole shard that covers it. A dump that
-// is restored between the two leaves the log as it was, so only the older one can tell a node of that loss.
+// outlasts reports whether a writer's oldest part stays beside one for the whole shard that covers it. Under set-up format 5, a dump
+// that is restored between the two leaves the Database as it was, so only the older one can tell a node of that loss.
 func (p *Part) outlasts(cover *Part) bool {
 	return p.Exact && !p.Open() && len(cover.Key) == 0 && p.Position.LSN < cover.Position.LSN
 }

@@ -2,20 +2,14 @@ package token
 
 import "slices"
 
-// ForWholeShards returns a token that asks for at least as much and names no key. It returns the empty token for one that it cannot read.
-func ForWholeShards(text string) string { return string(Append(nil, keyless(text))) }
-
-func keyless(text string) []Part {
+// WithoutKeys returns a token that asks for at least as much, names no key, and has only the highest position of each era.
+// It returns the empty token for one that it cannot read.
+func WithoutKeys(text string) string {
 	parts, _ := Parse(nil, []byte(text))
 	for i := range parts {
 		parts[i].Key = nil
 	}
-	return Compact(parts)
-}
-
-// WithoutKeys is ForWholeShards for cookies. They have no room for a writer's oldest position, so it keeps only the highest of each era.
-func WithoutKeys(text string) string {
-	parts := keyless(text)
+	parts = Compact(parts)
 	highest := parts[:0]
 	for i, part := range parts {
 		if i == len(parts)-1 || !sameEra(part, parts[i+1]) {

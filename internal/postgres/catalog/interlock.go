@@ -78,7 +78,8 @@ func shardFact(spec config.Spec) string {
 		}
 	}
 	return `UNION ALL
-    SELECT 'shard', hash_record_extended(f, outgrown::integer), (to_jsonb(f) || to_jsonb(o))::json, epoch
+    SELECT 'shard', hash_record_extended(f, outgrown::integer + coalesce((SELECT xmin::text::bigint << 1 FROM pg_proc WHERE oid = to_regproc('freshet.last_restore')), 0)),
+      (to_jsonb(f) || to_jsonb(o))::json, epoch
     FROM freshet.shard s, LATERAL (SELECT ` + strconv.FormatBool(unsharded(spec)) + ` AND (SELECT count(*) FROM freshet.ownership WHERE owned) < buckets AS outgrown OFFSET 0) o,
       LATERAL (SELECT s.tableoid, id, format, buckets, prefixes, id = ANY ('{` + strings.Join(excused, ",") + `}') AS excused,
       pg_sequence_last_value(to_regclass('freshet.admitted')) IS NULL AS dormant) f`

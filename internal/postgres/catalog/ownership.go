@@ -16,7 +16,7 @@ import (
 
 // LoadOwnership reads the shard's claims from one snapshot, in the order of their buckets.
 func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership, error) {
-	rows, err := postgres.Query(ctx, conn, `SELECT s.id, s.epoch, o.bucket, o.epoch, o.owned
+	rows, err := postgres.Query(ctx, conn, `SELECT s.id, s.epoch, o.bucket, o.epoch, o.owned, pg_catalog.to_regproc('freshet.restore_mark') IS NOT NULL
 		FROM freshet.shard s LEFT JOIN freshet.ownership o ON true ORDER BY o.bucket`)
 	switch {
 	case NotSetUp(err):
@@ -44,6 +44,7 @@ func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership,
 			Owned:  values[4] == "t",
 		})
 	}
+	marksRestores := rows[0][5] == "t" // Format 5 does not.
 	if err == nil {
 		// A row that another transaction wrote was restored from a dump, or replicated. One that is older
 		// than the database's own entry came with a template, or with a database that has since taken this name.
@@ -96,6 +97,11 @@ func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership,
 	if err == nil {
 		if rows, err = postgres.Query(ctx, conn, "SELECT coalesce(freshet.table_restored(), 0)"); err == nil {
 			ownership.TableRestored = wal.LSN(number(rows[0][0], 63))
+		}
+	}
+	if err == nil && marksRestores {
+		if rows, err = postgres.Query(ctx, conn, "SELECT freshet.restore_mark()"); err == nil {
+			ownership.RestoreMark = origin.RestoreMark(number(rows[0][0], 32))
 		}
 	}
 	if NotSetUp(err) {

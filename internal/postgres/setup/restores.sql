@@ -9,12 +9,35 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     AND found[2]::bigint <= CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_insert_lsn() END - '0/0'
 $$;
 
+-- The position of the last call of freshet.note_restore, on whichever log, or 0. It is in a function's text since
+-- plans keep what they work out from it, and a transaction may read a comment as it was before the restore.
+DO $$
+BEGIN
+  IF to_regproc('freshet.last_restore') IS NULL THEN
+    CREATE FUNCTION freshet.last_restore() RETURNS bigint LANGUAGE sql STABLE RETURN 0;
+  END IF;
+END
+$$;
+
+-- A number that every restore of a dump changes, and that is 0 until the first: see origin.RestoreMark.
+-- A whole database's restore runs none of Freshet's code, but makes the badge's table anew.
+CREATE OR REPLACE FUNCTION freshet.restore_mark() RETURNS integer
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT CASE WHEN freshet.last_restore() = 0 AND freshet.restore_number() = 0 THEN 0
+    ELSE 1 + (hashint8extended(freshet.last_restore(), 'freshet.badge'::regclass::oid::bigint) & 0x7FFFFFFF) % 79998 END
+$$;
+
 CREATE OR REPLACE FUNCTION freshet.note_restore() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   hushed   text   := freshet.hush();
+  restored bigint := freshet.log_end() - '0/0';
 BEGIN
-  EXECUTE format('COMMENT ON SEQUENCE freshet.noted IS %L', format('In database %s a table was restored at %s', freshet.run_marks() >> 21, freshet.log_end() - '0/0'));
+  EXECUTE format('COMMENT ON SEQUENCE freshet.noted IS %L', format('In database %s a table was restored at %s', freshet.run_marks() >> 21, restored));
+  EXECUTE format('CREATE OR REPLACE FUNCTION freshet.last_restore() RETURNS bigint LANGUAGE sql STABLE RETURN %s', restored);
+  IF to_regproc('freshet.token_head') IS NOT NULL THEN -- A first set-up has yet to make it.
+    ALTER FUNCTION freshet.token_head IMMUTABLE; -- This changes nothing, but renews the plans that hold its value.
+  END IF;
   -- The dump may also lack writes that a move brought, so those buckets now count as seized.
   PERFORM freshet.mark_seized(ARRAY(SELECT bucket FROM freshet.ownership WHERE epoch > 1));
   PERFORM freshet.unhush(hushed);

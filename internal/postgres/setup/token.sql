@@ -13,19 +13,20 @@ BEGIN
 END
 $$;
 
--- A digest of the servers' system identifier and the database's oid. It tells this database from one that it replaced, or was upgraded from.
+-- A digest of the servers' system identifier, the database's oid and its last restore: see token.Database. It tells this database from one that it
+-- replaced or was upgraded from, and from itself before a dump was restored. A role that may not read the identifier names only the restore.
 CREATE OR REPLACE FUNCTION freshet.database_id() RETURNS numeric
-LANGUAGE plpgsql IMMUTABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF NOT has_function_privilege('pg_control_system'::regproc::oid, 'EXECUTE') THEN
-    RETURN NULL;
+    RETURN 100000 + nullif(freshet.restore_mark(), 0);
   END IF;
-  RETURN (SELECT 100000 + (system_identifier + 11400714819323198485 * d.oid::bigint) % 18446744073709551616 % 79999
+  RETURN (SELECT 100000 + ((system_identifier + 11400714819323198485 * d.oid::bigint) % 18446744073709551616 + freshet.restore_mark()) % 79999
     FROM pg_control_system(), pg_database d WHERE datname = current_database());
 END
 $$;
 
--- What this server's tokens begin with, given freshet.compiled(). None of it changes while a session is on a primary, so the planner works it out once.
+-- What this server's tokens begin with, given freshet.compiled(). While a session is on a primary, only freshet.note_restore changes it, so the planner works it out once.
 -- The server's start names its run, which tells this log from another with the same timeline. An open part is on timeline 0.
 CREATE OR REPLACE FUNCTION freshet.token_head(shard jsonb, open boolean) RETURNS text
 LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
