@@ -21,6 +21,8 @@ type Remains struct {
 	Handed bool `json:",omitempty"`
 	// Abandoned has the buckets that it still owned when it fell silent. They may have been seized, under a set-up that does not record that.
 	Abandoned keyspace.Buckets `json:",omitempty"`
+	// Handovers are those of a shard that owned no bucket.
+	Handovers []origin.Handover `json:",omitempty"`
 	// Buckets is how many there were then, or zero if that is not known. A split leaves each key in a bucket of the same remainder.
 	Buckets int `json:",omitempty"`
 	// Added names the change of the settings that added the shard, unless it is one of the first. It tells whether

@@ -2,8 +2,6 @@ package e2e
 
 import (
 	"testing"
-
-	"github.com/freshet/freshet/internal/lab/knownbug"
 )
 
 func TestAWriteToAMovedBucketIsReportedThoughTheBucketHasMovedOn(t *testing.T) {
@@ -54,7 +52,7 @@ func TestAWriteToAMovedBucketIsReportedThoughTheBucketHasReturned(t *testing.T) 
 	home.exec(away.release("{0}"))
 	c.start(1)
 	c.follows("trips:4", tripRow(4, 0))
-	knownbug.Expect(t, "L302", c.untold(c.resume(loser), "trips:4"))
+	c.isToldOnce(loser, "trips:4", tripRow(4, 0))
 }
 
 func TestAWriteToAMovedBucketIsReportedThoughTheBucketHasBeenSplit(t *testing.T) {
@@ -71,5 +69,5 @@ func TestAWriteToAMovedBucketIsReportedThoughTheBucketHasBeenSplit(t *testing.T)
 	c.setUp(owner)
 	c.start(1)
 	c.follows("trips:4", tripRow(4, 0))
-	knownbug.Expect(t, "L302", c.untold(c.resume(loser), "trips:4"))
+	c.isToldOnce(loser, "trips:4", tripRow(4, 0))
 }

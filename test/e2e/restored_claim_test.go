@@ -3,7 +3,6 @@ package e2e
 import (
 	"testing"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/origin"
 )
 
@@ -103,5 +102,5 @@ func TestAWriteToAMovedBucketIsReportedThoughTheTakeComparedNoRows(t *testing.T)
 	old.release("{0}")
 	c.start(1)
 	c.follows("trips:4", tripRow(4, 0))
-	knownbug.Expect(t, "L302", c.untold(c.resume(loser), "trips:4"))
+	c.isToldOnce(loser, "trips:4", tripRow(4, 0))
 }

@@ -2,8 +2,6 @@ package e2e
 
 import (
 	"testing"
-
-	"github.com/freshet/freshet/internal/lab/knownbug"
 )
 
 func TestAWriteToAMovedBucketIsReportedThoughTwoMovesWereUndoneAndItHasMovedOn(t *testing.T) {
@@ -19,5 +17,5 @@ func TestAWriteToAMovedBucketIsReportedThoughTwoMovesWereUndoneAndItHasMovedOn(t
 	old.release("{0, 3}")
 	c.start(1)
 	c.follows("trips:6", tripRow(6, 0))
-	knownbug.Expect(t, "L302", c.untold(c.resume(loser), "trips:6"))
+	c.isToldOnce(loser, "trips:6", tripRow(6, 0))
 }

@@ -148,7 +148,7 @@ func (r *Record) SetTables(all []Table) { r.tables.set(all) }
 type Standing struct {
 	// Epoch is the last ownership epoch heard from it.
 	Epoch keyspace.Epoch
-	// A part from before SeizedBelow may be of a write that a seizure left behind.
+	// A part from before SeizedBelow may be of a write that a seizure or a move left behind.
 	SeizedBelow keyspace.Epoch
 	// The shard is served while its NewRunAt is Vouched, or whatever that is if it is Alone in the store.
 	Vouched clock.Instant

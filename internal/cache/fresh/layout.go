@@ -45,6 +45,7 @@ type Layout struct {
 	// Doubted rests on contacts, which is indexed by shard.
 	contacts []contact
 	seizures seizures
+	carriage carriage
 
 	// badges are all that the shards have had, and aliens is shared by every layout.
 	badges []badge

@@ -18,7 +18,7 @@ import (
 // fateFor is a part's fate as far as it bears on a read from the view's shard.
 func (t *session) fateFor(l *Layout, v *View, part *token.Part) fate {
 	if t.seizedFrom(l, v, part) {
-		return lostIf(v.confirmed(t.read.Arrived))
+		return lostIf(v.confirmed(t.read.Arrived) && !l.awaitsReceipts(part, t.read.Key, t.read.Arrived))
 	}
 	return t.fateOnItsShard(l, v, part)
 }

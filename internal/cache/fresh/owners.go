@@ -33,13 +33,14 @@ func (k *Knowledge) Recall(seen origin.Owners) {
 	}
 }
 
+// awaitsRelease reports whether some take has no release, and a shard has yet to say whether it has that.
 func (l *Layout) awaitsRelease() bool {
 	for _, doubt := range l.Doubted {
 		if doubt == releaseUnheard {
 			return true
 		}
 	}
-	return false
+	return l.carriage.awaitsShards()
 }
 
 // unheard also holds for a shard that is not set up.
@@ -52,7 +53,7 @@ func unheard(facts protocol.Facts) bool {
 func (l *Layout) vet(routes []Route, rivals map[keyspace.Bucket]keyspace.Epoch, watches []origin.Watch) {
 	seen := make([]origin.Owner, len(routes))
 	copy(seen, l.Owners.Buckets)
-	handOvers := l.handOvers()
+	released := l.releasedRows()
 	for id, facts := range l.Facts {
 		if facts.Ownership == nil {
 			continue
@@ -68,10 +69,10 @@ func (l *Layout) vet(routes []Route, rivals map[keyspace.Bucket]keyspace.Epoch, 
 			} else if c.LastSeized != 0 {
 				sighting.Seized = origin.Tenure{Shard: tenure.Shard, Epoch: c.LastSeized}
 			}
-			if c.Owned && l.contacts[id].rivalled && l.rivalled(keyspace.Shard(id), c) || handOvers.belie(c) {
+			if c.Owned && l.contacts[id].rivalled && l.rivalled(keyspace.Shard(id), c) {
 				sighting.Rivalled = tenure
-			} else if handOvers.belie(origin.Claim{Bucket: c.Bucket, Epoch: c.LastTaken, Owned: true, Rows: c.LastRows}) {
-				sighting.Rivalled = origin.Tenure{Shard: tenure.Shard, Epoch: c.LastTaken}
+			} else if take := l.belied(c, released); take != 0 {
+				sighting.Rivalled = origin.Tenure{Shard: tenure.Shard, Epoch: take}
 			}
 			seen[c.Bucket] = seen[c.Bucket].Join(sighting)
 		}
@@ -84,7 +85,7 @@ func (l *Layout) vet(routes []Route, rivals map[keyspace.Bucket]keyspace.Epoch, 
 			continue
 		}
 		doubt := l.doubt(r.Claim, seen[b], rivals[keyspace.Bucket(b)], complete)
-		if take, _ := l.Facts[r.Shard].Ownership.Claim(keyspace.Bucket(b)); l.unexplained(take, handOvers, seen[b]) {
+		if take, _ := l.Facts[r.Shard].Ownership.Claim(keyspace.Bucket(b)); l.unexplained(take, released, seen[b]) {
 			if l.allHeardSince(r.Shard) {
 				seen[b].Rivalled = origin.Tenure{Shard: r.Shard, Epoch: r.Epoch}
 			} else if doubt == "" {

@@ -62,6 +62,7 @@ func (l *Layout) standing(id keyspace.Shard) board.Standing {
 	if int(id) < len(l.seizures.below) {
 		s.SeizedBelow = l.seizures.below[id]
 	}
+	s.SeizedBelow = max(s.SeizedBelow, l.uncarriedOf(badge{shard: id}).highest)
 	return s
 }
 

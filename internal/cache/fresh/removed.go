@@ -48,9 +48,12 @@ func (l *Layout) remains(id keyspace.Shard) (protocol.Remains, bool) {
 		// The release of a shard that is not silent may only be on its way.
 		if int(id) < len(l.contacts) && l.contacts[id].silent {
 			r.Abandoned = owned
-			for _, table := range l.Tables {
-				r.Buckets = max(r.Buckets, table.Routing.Buckets)
-			}
+		}
+		if len(owned) == 0 { // Only then may the shard be removed, and its own records with it.
+			r.Handovers = handoversOf(ownership)
+		}
+		for _, table := range l.Tables {
+			r.Buckets = max(r.Buckets, table.Routing.Buckets)
 		}
 	}
 	return r, v.History.System != 0 && g.replaced == nil
@@ -79,7 +82,7 @@ func (l *Layout) Present(id keyspace.Shard) (account protocol.Remains, sure bool
 		return protocol.Remains{}, false
 	}
 	account, sure = l.remains(id)
-	account.Abandoned, account.Buckets = nil, 0 // A silent shard may yet answer.
+	account.Abandoned = nil // A silent shard may yet answer.
 	return account, sure && (account.Handed || v.confirmed(v.FactsAt))
 }
 
@@ -140,6 +143,7 @@ func (k *Knowledge) RecallRemains(all []protocol.Remains) {
 			l.recorded = append(l.recorded, removalOf(r))
 		}
 		l.dropOutdated()
+		l.traceReceipts()
 	})
 }
 

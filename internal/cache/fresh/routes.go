@@ -55,6 +55,7 @@ func (l *Layout) reroute() {
 	}
 	l.Routes = routes
 	l.noteSeizures()
+	l.traceReceipts()
 	l.routeReferences()
 	l.findBreaches()
 }

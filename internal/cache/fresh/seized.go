@@ -41,66 +41,6 @@ func (l *Layout) rivalled(id keyspace.Shard, claim origin.Claim) bool {
 	return false
 }
 
-// handOvers has the rows of each release, by the claim that would follow from it. They show that history to a node which
-// never saw both claims: the second release has other rows than were taken.
-type handOvers map[origin.Claim]origin.RowsDigest
-
-func (l *Layout) handOvers() handOvers {
-	all := handOvers{}
-	for _, facts := range l.Facts {
-		if facts.Ownership == nil {
-			continue
-		}
-		for _, c := range facts.Ownership.Claims {
-			if !c.Owned {
-				all[origin.Claim{Bucket: c.Bucket, Epoch: c.Epoch + 1, Owned: true}] = c.Rows
-			}
-		}
-	}
-	return all
-}
-
-func (all handOvers) before(c origin.Claim) (released origin.RowsDigest, found bool) {
-	released, found = all[origin.Claim{Bucket: c.Bucket, Epoch: c.Epoch, Owned: c.Owned}]
-	return released, found
-}
-
-func (all handOvers) belie(c origin.Claim) bool {
-	released, _ := all.before(c)
-	return released != 0 && c.Rows != 0 && c.Rows != released
-}
-
-// unexplained reports whether a take follows from no release, while another shard shows an earlier one of other rows:
-//
-//  1. Shard 0 releases a bucket at epoch 3, after another at epoch 2. Shard 1 takes it.
-//  2. Shard 0 is restored to before both, takes a write to the bucket, and releases it at epoch 2.
-//
-// The bucket may instead have gone by way of a shard that has since been removed, but only the memory of that release shows it.
-func (l *Layout) unexplained(take origin.Claim, all handOvers, seen origin.Owner) (found bool) {
-	if _, follows := all.before(take); follows || take.Epoch == origin.FirstEpoch || seen.Unearned().Epoch >= take.Epoch {
-		return false
-	}
-	for id, facts := range l.Facts {
-		c, had := facts.Ownership.Claim(take.Bucket)
-		switch {
-		case unheard(facts) || l.contacts[id].silent:
-			return false
-		case !had || c == take:
-		case c.Owned || c.Epoch >= take.Epoch:
-			return false
-		case c.Epoch > origin.FirstEpoch && (c.Rows == 0 || c.Rows != take.Rows):
-			found = found || seen.Released.Epoch < take.Epoch-1 || seen.Released == origin.Tenure{Shard: keyspace.Shard(id), Epoch: take.Epoch - 1}
-		}
-	}
-	return found
-}
-
-// allHeardSince reports whether the node's facts of every shard held after it learned those of one.
-func (l *Layout) allHeardSince(id keyspace.Shard) bool {
-	since := l.View(id).FactsAt
-	return !slices.ContainsFunc(l.Shards, func(s *Shard) bool { return s.Load().Horizon <= since })
-}
-
 // noteSeizures also lists the buckets that are served under a claim from before their last release.
 func (l *Layout) noteSeizures() {
 	l.seizures = seizures{below: make([]keyspace.Epoch, len(l.Facts))}
@@ -162,8 +102,12 @@ func (l *Layout) bucketFor(part *token.Part, key []byte) (_ keyspace.Bucket, kno
 	return 0, false
 }
 
-// leftBehind reports whether a seizure may have lost a part's write, for a read of a key or of any.
+// leftBehind reports whether a bucket may have changed its owner without a part's write, for a read of a key or of any.
 func (l *Layout) leftBehind(part *token.Part, key []byte) bool {
+	return l.leftBySeizure(part, key) || l.leftByMove(part, key)
+}
+
+func (l *Layout) leftBySeizure(part *token.Part, key []byte) bool {
 	if len(l.seizures.buckets) == 0 || part.Open() {
 		return false
 	}
@@ -178,7 +122,7 @@ func (l *Layout) leftBehind(part *token.Part, key []byte) bool {
 	return !known || part.Epoch < l.seizedBelow(part.Shard, bucket)
 }
 
-// leftOnRemoved is leftBehind for a shard that has left. It may have had any bucket, unless it was seen to be emptied.
+// leftOnRemoved is leftBySeizure for a shard that has left. It may have had any bucket, unless it was seen to be emptied.
 func (l *Layout) leftOnRemoved(part *token.Part, key []byte) bool {
 	account := l.accountOf(part)
 	if account == nil && !l.mayHaveHad(part) {
@@ -212,12 +156,12 @@ func (l *Layout) mayHaveHad(part *token.Part) bool {
 	return l.View(part.Shard) == nil && (ourKey || len(l.recorded) == 0)
 }
 
-// seizedFrom reports whether the read's key was seized, perhaps without a part's write.
+// seizedFrom reports whether the read's key was seized or moved, perhaps without a part's write.
 func (t *session) seizedFrom(l *Layout, v *View, part *token.Part) bool {
-	if len(l.seizures.buckets) == 0 {
-		return false
-	} else if l.leftBehind(part, t.read.Key) {
+	if l.leftBehind(part, t.read.Key) {
 		return t.concerns(l, part)
+	} else if len(l.seizures.buckets) == 0 {
+		return false
 	}
 	// The part's shard could say that it never had the bucket, but may never answer again.
 	silent := int(part.Shard) < len(l.Shards) && l.Shards[part.Shard].Heard() < v.FactsAt && v.Horizon.Sub(v.FactsAt) > protocol.Bound

@@ -21,7 +21,7 @@ var weighed = map[reflect.Type]weighing{
 		"Shard Badge History Lineage NewRunAt FactsAt Cutoff Tables Ceilings Filters Applied Horizon Settled Solo ByPrimary Bypass Disputed",
 		"Birthplace Booted BootedAt LapsedAt Catalog Certain Quorum Scouted"},
 	reflect.TypeFor[Layout](): {
-		"Slots Shards Facts Routes references contacts seizures BypassTables confinement definitions",
+		"Slots Shards Facts Routes references contacts seizures carriage BypassTables confinement definitions",
 		"Generation Tables otherKeys overlapping Contested Owners Doubted badges aliens removed recorded RecordedSince awaited"},
 	reflect.TypeFor[Lineage]():      {"runs history Current progress Unanimous notes tableRestored marks", "start astray astrayFrom astrayOn badges recalled replaced segmentBytes Conferred"},
 	reflect.TypeFor[Progress]():     {"Held Seen", "Unquorate Durable Heritage Twin Idle NextXID Changed recalled watching"},
@@ -36,6 +36,7 @@ var weighed = map[reflect.Type]weighing{
 	reflect.TypeFor[contact]():      {"watched newRunAt", "run confirmed silent rivalled"},
 	reflect.TypeFor[seizures]():     {"below", "buckets"},
 	reflect.TypeFor[confinement]():  {"doubts", "tables said saidBy toldAt standings"},
+	reflect.TypeFor[carriage]():     {"uncarried", "gaps"},
 	reflect.TypeFor[definitions]():  {"awaited", "configured"},
 	reflect.TypeFor[Read]():         {"Key Token Mode Arrived", ""},
 	reflect.TypeFor[memory.Meta]():  {"Lower Upper OwnHorizon Timeline Generation Bucket Absent TooLarge List", "Sole"},

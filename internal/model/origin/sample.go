@@ -234,6 +234,9 @@ type Ownership struct {
 	// TableRestored is where a cached table was last made anew, as from a dump, or zero. What was written before may be gone.
 	TableRestored wal.LSN
 	RestoreMark   RestoreMark `codec:"ignorable"`
+	// KeepsReceipts is false under set-up format 5, which has no Handovers.
+	KeepsReceipts bool       `codec:"ignorable"`
+	Handovers     []Handover `codec:"ignorable"`
 	// Confirmed is zero if the shard has no such record.
 	Confirmed Confirmation
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strconv"
@@ -16,7 +17,7 @@ import (
 
 // LoadOwnership reads the shard's claims from one snapshot, in the order of their buckets.
 func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership, error) {
-	rows, err := postgres.Query(ctx, conn, `SELECT s.id, s.epoch, o.bucket, o.epoch, o.owned, pg_catalog.to_regproc('freshet.restore_mark') IS NOT NULL
+	rows, err := postgres.Query(ctx, conn, `SELECT s.id, s.epoch, o.bucket, o.epoch, o.owned, pg_catalog.to_regproc('freshet.restore_mark') IS NOT NULL, s.format >= 6
 		FROM freshet.shard s LEFT JOIN freshet.ownership o ON true ORDER BY o.bucket`)
 	switch {
 	case NotSetUp(err):
@@ -45,6 +46,7 @@ func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership,
 		})
 	}
 	marksRestores := rows[0][5] == "t" // Format 5 does not.
+	ownership.KeepsReceipts = rows[0][6] == "t"
 	if err == nil {
 		// A row that another transaction wrote was restored from a dump, or replicated. One that is older
 		// than the database's own entry came with a template, or with a database that has since taken this name.
@@ -104,6 +106,9 @@ func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership,
 			ownership.RestoreMark = origin.RestoreMark(number(rows[0][0], 32))
 		}
 	}
+	if err == nil && ownership.KeepsReceipts {
+		ownership.Handovers, err = loadHandovers(ctx, conn, ownership.Epoch)
+	}
 	if NotSetUp(err) {
 		return nil, fmt.Errorf("read ownership: %w; %s", err, runSetup)
 	}
@@ -111,4 +116,14 @@ func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership,
 		return nil, fmt.Errorf("read ownership: %w", err)
 	}
 	return ownership, nil
+}
+
+// loadHandovers reads the shard's receipts up to an epoch, oldest first. Later ones are of claims that have not been read.
+func loadHandovers(ctx context.Context, conn *pgconn.PgConn, through keyspace.Epoch) (all []origin.Handover, err error) {
+	rows, err := postgres.Query(ctx, conn, fmt.Sprintf(`SELECT pg_catalog.json_agg(h ORDER BY epoch, receipt, taken) FROM (
+		SELECT epoch, checks AS receipt, taken, pg_catalog.array_agg(bucket ORDER BY bucket) AS buckets FROM freshet.receipts() WHERE epoch <= %d GROUP BY 1, 2, 3) h`, through))
+	if err == nil && rows[0][0] != "" {
+		err = json.Unmarshal([]byte(rows[0][0]), &all)
+	}
+	return all, err
 }

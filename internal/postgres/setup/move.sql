@@ -259,8 +259,8 @@ DECLARE
   changed integer;
 BEGIN
   IF NOT freshet.checks_rows() THEN
-    -- Rows that go unread get a digest that no copy has.
-    UPDATE freshet.released SET digest = hashint4extended(bucket, 0) WHERE bucket = ANY (buckets) AND digest IS NULL;
+    -- Rows that go unread get a digest that no copy has, and no other release.
+    UPDATE freshet.released SET digest = uuid_hash_extended(gen_random_uuid(), 0) WHERE bucket = ANY (buckets) AND digest IS NULL;
   ELSIF EXISTS (SELECT FROM freshet.released LEFT JOIN freshet.copies USING (bucket)
       WHERE bucket = ANY (buckets) AND (digest IS NULL OR uncached IS NULL AND with_uncached)) THEN
     WITH held AS (
@@ -305,6 +305,8 @@ DECLARE
   partial  boolean := freshet.checks_rows() AND freshet.partly_cached() IS NOT NULL;
   widened  boolean := partial AND coalesce(nullif(current_setting('freshet.check_uncached', true), '')::boolean, true);
   held     record;
+  receipt  bigint;
+  recorded boolean;
   latest   bigint := (SELECT max(epoch) FROM freshet.ownership WHERE bucket = ANY (buckets));
 BEGIN
   -- A bucket of an earlier release has another owner by now, and what is left of it here is stale.
@@ -334,19 +336,25 @@ BEGIN
   IF fresh THEN
     RAISE LOG 'freshet: % released buckets % at epoch %', session_user, buckets, raised;
   END IF;
-  -- The lock shows a release that this transaction has yet to commit.
-  IF at_risk AND EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = 'freshet.ownership'::regclass AND mode = 'RowExclusiveLock') THEN
+  SELECT bit_xor(digest) AS cached, bit_xor(uncached) AS uncached INTO held FROM freshet.released LEFT JOIN freshet.copies USING (bucket) WHERE bucket = ANY (buckets);
+  -- The receipt for only the cached columns is kept in any case, so that a later call can give it at once.
+  receipt := freshet.receipt(buckets, latest, held.cached) # CASE WHEN partial THEN freshet.partial_receipt() ELSE 0 END;
+  recorded := freshet.keep_receipt(buckets, receipt, false);
+  IF widened THEN
+    receipt := freshet.receipt(buckets, latest, freshet.whole_digest(held.cached, held.uncached));
+    recorded := freshet.keep_receipt(buckets, receipt, false) OR recorded;
+  END IF;
+  IF recorded AND NOT fresh THEN -- Nodes read the receipts only when the epoch changes.
+    PERFORM set_config('freshet.moving', 'on', true) WHERE NOT at_risk;
+    UPDATE freshet.shard SET epoch = raised WHERE epoch < raised;
+  END IF;
+  -- The lock shows a release or a receipt that this transaction has yet to commit.
+  IF at_risk AND EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = 'freshet.shard'::regclass AND mode = 'RowExclusiveLock') THEN
     RAISE NOTICE 'released; commit, then call freshet.release again for the receipt';
     RETURN NULL;
   END IF;
-  SELECT bit_xor(digest) AS cached, bit_xor(uncached) AS uncached INTO held FROM freshet.released LEFT JOIN freshet.copies USING (bucket) WHERE bucket = ANY (buckets);
-  IF widened THEN
-    RETURN freshet.receipt(buckets, latest, freshet.whole_digest(held.cached, held.uncached));
-  ELSIF partial THEN
-    PERFORM freshet.require_unbroken_copy(buckets);
-    RETURN freshet.receipt(buckets, latest, held.cached) # freshet.partial_receipt();
-  END IF;
-  RETURN freshet.receipt(buckets, latest, held.cached);
+  PERFORM freshet.require_unbroken_copy(buckets) WHERE partial AND NOT widened;
+  RETURN receipt;
 END
 $$;
 
@@ -476,6 +484,8 @@ DECLARE
   released bigint := (~receipt) >> 42;
   wrote    boolean := pg_current_xact_id_if_assigned() IS NOT NULL;
   mine     freshet.ownership;
+  gained   integer[];
+  claimed  bigint;
 BEGIN
   -- A migration locks its table before Freshet's records, so the other order would deadlock with it.
   IF freshet.checks_rows() AND NOT buckets <@ ARRAY(SELECT bucket FROM freshet.ownership WHERE owned) THEN
@@ -495,8 +505,9 @@ BEGIN
   END IF;
 
   PERFORM freshet.await_movers();
-  -- A repeated call does not compare, since the shard may have had writes.
-  IF freshet.checks_rows() AND NOT buckets <@ ARRAY(SELECT bucket FROM freshet.ownership WHERE owned AND epoch > released) THEN
+  -- A repeated call does not compare, since the shard may have had writes. So its receipt proves nothing, and is not kept.
+  gained := ARRAY(SELECT unnest(buckets) EXCEPT SELECT bucket FROM freshet.ownership WHERE owned AND epoch > released);
+  IF freshet.checks_rows() AND gained <> '{}' THEN
     PERFORM freshet.check_copy(buckets, released, receipt);
   END IF;
   -- A take that a failover undoes can be repeated, as long as the rows are still here.
@@ -507,6 +518,8 @@ BEGIN
       USING ERRCODE = 'active_sql_transaction';
   END IF;
   -- The claim follows just this release. So a later one, of which this shard cannot know, outranks it.
-  RETURN freshet.claim(buckets, released, released + 1);
+  claimed := freshet.claim(buckets, released, released + 1);
+  PERFORM freshet.keep_receipt(gained, receipt, true);
+  RETURN claimed;
 END
 $$;

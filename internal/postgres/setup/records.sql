@@ -39,7 +39,7 @@ CREATE TABLE IF NOT EXISTS freshet.tables (
 
 -- What each bucket held when the shard last released it. While the shard owns a bucket that it has seized, the digest is that claim's epoch.
 -- For one that it has taken, that is the lower half, and the upper is from the release's digest.
--- The row of ~bucket has the epoch of its last seizure here, and the row 65,536 below that has its last take. Those outlast later moves.
+-- The row of ~bucket has the epoch of its last seizure here, and the row 65,536 below that has its last take. Those outlast later moves. The rows below them are in receipts.sql.
 -- A new column or table would stop subscribers.
 CREATE TABLE IF NOT EXISTS freshet.released (
   bucket integer PRIMARY KEY,

@@ -101,6 +101,7 @@ BEGIN
     INSERT INTO freshet.released -- The parts of a seized bucket are seized.
       SELECT b, digest FROM freshet.released JOIN freshet.ownership USING (bucket), generate_series(bucket + have.buckets, want.buckets - 1, have.buckets) b
       WHERE bucket < have.buckets AND owned AND digest = epoch;
+    PERFORM freshet.split_receipts(have.buckets, want.buckets);
     UPDATE freshet.shard SET buckets = want.buckets, epoch = epoch + 1 WHERE id = want.id;
   END IF;
   INSERT INTO freshet.badge (shard) VALUES (want.id) ON CONFLICT DO NOTHING;

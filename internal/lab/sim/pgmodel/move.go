@@ -91,12 +91,24 @@ func (m *Member) writeClaim(bucket keyspace.Bucket, released *contents) *Record 
 			ownership.Confirmed = origin.Confirmation{Booted: m.started, Epoch: ownership.Epoch}
 		}
 	}
+	m.shard.store.handOver(&ownership, claim, released)
 	others := slices.DeleteFunc(slices.Clone(ownership.Claims), func(c origin.Claim) bool { return c.Bucket == bucket })
 	ownership.Claims = append(others, claim)
 	slices.SortFunc(ownership.Claims, func(a, b origin.Claim) int { return cmp.Compare(a.Bucket, b.Bucket) })
 	r.after.ownership = &ownership
 	m.commit(r, func(Receipt) {})
 	return r
+}
+
+// handOver records the receipt of a claim: a new one for a release, and for a take that of the release.
+func (s *Store) handOver(ownership *origin.Ownership, claim origin.Claim, released *contents) {
+	s.lastReceipt++
+	handover := origin.Handover{Buckets: keyspace.Buckets{claim.Bucket}, Epoch: claim.Epoch, Taken: claim.Owned, Receipt: s.lastReceipt}
+	if released != nil {
+		given := released.ownership.Handovers
+		handover.Receipt = given[len(given)-1].Receipt
+	}
+	ownership.Handovers = append(slices.Clip(ownership.Handovers), handover)
 }
 
 // writeUnowned puts or deletes a bucket's rows on a shard that does not own it. Only the stream

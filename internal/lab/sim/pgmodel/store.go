@@ -51,8 +51,9 @@ type Store struct {
 	// owners is where the application writes each bucket: nil while the bucket moves.
 	owners []*Shard
 	// runs counts starts of servers.
-	runs     int
-	lastSeal origin.Seal
+	runs        int
+	lastSeal    origin.Seal
+	lastReceipt origin.Receipt
 
 	lookups []*lookup
 	// queries has the look-ups' keys.
