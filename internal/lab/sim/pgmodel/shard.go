@@ -171,7 +171,7 @@ func newShard(store *Store, number keyspace.Shard, kind Kind) *Shard {
 		Commit: origin.Commit{End: wal.LSN(1<<24 + store.loop.IntN(1000)&^7), XID: math.MaxUint32 - origin.XID(store.loop.IntN(200))},
 		Shard:  s, Replicated: true, Acknowledged: true,
 		history: &wal.History{System: wal.SystemID(1000 + number), Timeline: 1},
-		after:   contents{catalog: store.newCatalog(origin.TableVersion{Shape: 1}), ownership: &origin.Ownership{Shard: number, Epoch: 1}},
+		after:   contents{catalog: store.newCatalog(origin.TableVersion{Shape: 1}), ownership: &origin.Ownership{Shard: number, Epoch: 1, KeepsReceipts: true}},
 	}
 	first.after.interlock = interlock{seal: store.newSeal(), admitted: 1}
 	first.nextXID = xidAfter(first.XID)

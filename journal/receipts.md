@@ -1,0 +1,71 @@
+# Receipts: which writes a move has carried
+
+A write can be in its shard's log and still be missing from its bucket's owner. A shard is restored to before a move, takes a write, and releases the bucket again ([L302](bugs/L302.md)).
+Release 0.5 looked for signs of that: two owners at once, two digests that differ, a take with no release. Each fix left a history that gave no sign, because the digests were
+optional, were overwritten by the next move, and were dropped by a split. Four tests were expected to fail, and the manual had come to list the case as giving no `LOST`.
+
+## The rule
+
+Each shard keeps the receipts that it has given and taken. A node starts at a bucket's owner and walks back: from a take to the release with the same receipt, and from that release to the same shard's take before it.
+The releases on that trail are *carried*. A token from before any other release is lost for the bucket's keys. No sign of trouble is needed, only the absence of proof.
+
+- A shard that seizes back a bucket which it released has its own rows, so the trail goes on through that release.
+- A repeated take keeps no receipt, since it compares nothing. Otherwise it would vouch for the second release.
+- The verdict is worked out from the shards' facts each time, and is not stored. A stored one would make a stale fact's mistake permanent.
+- If the trail ends at a take whose release nobody shows, the token's read waits until every shard has answered. Other reads of the bucket go on.
+- An emptied shard's account in etcd has its receipts, so the trail passes through a removed shard, and that shard's own tokens are judged alike.
+
+## What a receipt is
+
+The shards cannot talk to each other, and scripts pass one `bigint` from `freshet.release` to `freshet.take`.
+
+| Option | Verdict |
+| --- | --- |
+| A receipt that holds its run, its position and the earlier runs, and travels with the bucket | The first plan. It does not fit in 64 bits, so every script would change. It is also needless: the releasing shard's own log already says whether a write came before its release. |
+| A random number in the receipt | Its bits would come from the rows' checksum, and a take under format 5 would refuse it. |
+| **The number as it is, kept by both shards** | Chosen. It already has a checksum of the rows, so two releases have one receipt only if they hand over the same rows. A release that reads no row now draws a random digest in place of a fixed one. |
+
+One release can have several receipts: with or without the uncached columns, or for some of its buckets. A new one is recorded before it is given, and raises the shard's epoch so that nodes read it.
+On a shard with replicas that call returns NULL, as the release itself does, since a failover could lose the record.
+
+## Where they are kept
+
+| Option | Verdict |
+| --- | --- |
+| A table of their own | It would stop subscribers of all tables, and movers that are granted the manual's rights could not write it. |
+| A function's text | A dump of only data, or a subscription, would leave it behind. |
+| **Rows of `freshet.released`** | Chosen. A function with the owner's rights makes the empty rows, and takes no argument. Movers fill them with the right that they have. |
+
+A bucket has 16 places on each shard, and a new receipt replaces the oldest. A shard whose places are full may have forgotten a release, so its tokens from before its oldest receipt are lost for that bucket.
+That takes eight visits of one bucket to one shard, or six if some columns are not cached, and a session that was idle through all of them.
+
+## Moves under format 5 and older
+
+Those kept no receipts. These two histories leave the same records, so no rule can report the first and spare the second:
+
+1. A bucket moves with no comparison of rows. Its old shard is restored, takes a write, and releases it again.
+2. The old shard takes that write, and then the bucket moves with no comparison of rows.
+
+So do the two in which the bucket has since come back, or been split.
+
+| While | A token from before such a move |
+| --- | --- |
+| A shard that has had the bucket still has format 5 | Is judged as release 0.5 judged it, by `cache/fresh/digests.go`. The strict rule would give `LOST` to every active session in a healthy move that compares no rows. |
+| All have format 6 | Is kept if equal digests make a trail, as they do after one or two ordinary moves. Otherwise it is lost. |
+
+A session that reads drops such a token within seconds. So the needless `LOST` goes only to one that was idle from before the move until after the upgrade, and only once.
+The set-up gives each claim that it finds a blank receipt, which matches none. That keeps the old release on record when a later take overwrites its digest.
+
+One old history stays unreported: the bucket came back by a take that compared no rows, and left again, all before the upgrade. Its records are those of a single ordinary move.
+
+## What it does not change
+
+- A shard that was removed before any node saw it emptied has left no receipts.
+- A token that is asked for only after its bucket's release has the release's epoch, and so passes for a later one. The same holds for a seizure.
+- Nodes still note two owners at once. That is all that shows a shard which takes writes after a restore, and then dies.
+- A node with no etcd forgets a removed shard's receipts when it restarts. A token from before the bucket went there then gets `LOST`.
+
+## Checks
+
+`TestReceiptsReportEveryWriteThatTheOwnerLacksAndNoneInAHealthyStore` plays 3,000 random histories of writes, moves, abandoned moves, restores and takes of old receipts, and compares each verdict with the rows that the owner has.
+The simulator's moves keep receipts, so its checker sees a needless `LOST` or a wait that never ends. Its restores never undo a move, so real servers show the loss itself: `test/e2e/receipts_test.go`.
