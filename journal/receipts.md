@@ -6,7 +6,7 @@ optional, were overwritten by the next move, and were dropped by a split. Four t
 
 ## The rule
 
-Each shard keeps the receipts that it has given and taken. A node starts at a bucket's owner and walks back: from a take to the release with the same receipt, and from that release to the same shard's take before it.
+Each shard keeps the receipts that it has given and taken. Package `trail` starts at a bucket's owner and walks back: from a take to the release with the same receipt, and from that release to the same shard's take before it.
 The releases on that trail are *carried*. A token from before any other release is lost for the bucket's keys. No sign of trouble is needed, only the absence of proof.
 
 - A shard that seizes back a bucket which it released has its own rows, so the trail goes on through that release.

@@ -1,34 +1,12 @@
 package fresh
 
 import (
-	"slices"
-
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 )
 
 // Set-up format 5 keeps no receipts, but only a digest of each bucket's rows at its last release and its last take.
-// This file makes do with those. All of it can go with that format, but for handoversOf, which opens what it has left.
-
-// rowsReceipts sets the receipts that stand for digests apart from those of freshet.release, which have 42 bits.
-const rowsReceipts origin.Receipt = 1 << 42
-
-func ofRows(receipt origin.Receipt) bool { return receipt >= rowsReceipts }
-
-// handoversOf returns a shard's handovers, and one more for each of its digests. Equal rows prove as much as equal receipts.
-func handoversOf(o *origin.Ownership) []origin.Handover {
-	all := slices.Clip(o.Handovers)
-	add := func(bucket keyspace.Bucket, epoch keyspace.Epoch, taken bool, rows origin.RowsDigest) {
-		if rows != 0 {
-			all = append(all, origin.Handover{Buckets: keyspace.Buckets{bucket}, Epoch: epoch, Taken: taken, Receipt: rowsReceipts + origin.Receipt(rows)})
-		}
-	}
-	for _, c := range o.Claims {
-		add(c.Bucket, c.Epoch, c.Owned, c.Rows)
-		add(c.Bucket, c.LastTaken, true, c.LastRows)
-	}
-	return all
-}
+// This file makes do with those. All of it can go with that format.
 
 // belied returns the epoch of a claim's present or last take, if the release that it seems to follow has other rows. Otherwise it returns zero.
 func (l *Layout) belied(c origin.Claim, all releasedRows) (take keyspace.Epoch) {

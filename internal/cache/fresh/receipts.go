@@ -8,16 +8,10 @@ import (
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/trail"
 )
 
-// A write can be in its shard's log, and yet never have reached the bucket's owner:
-//
-//  1. Shard 0 releases a bucket, and shard 1 takes it.
-//  2. Shard 0 is restored to before that, and takes a write to the bucket.
-//  3. Shard 0 releases the bucket again, perhaps at the same epoch. Nobody takes that release.
-//
-// So each shard keeps the receipts that it has given and taken. A release is carried if receipts lead from it, take by take,
-// to the present owner. A part from before any other release is lost for the bucket's keys.
+// A part from before a release is lost for the bucket's keys, unless receipts lead from that release to the owner: see package trail.
 
 // carriage is what the receipts say of the buckets that are served.
 type carriage struct {
@@ -34,47 +28,30 @@ type uncarried struct {
 	highest keyspace.Epoch
 }
 
-// book is a shard's handovers, from its facts or from its account.
+// book says whose a trail.Book is. The first are those of the shards in the store, and the rest are from accounts.
 type book struct {
 	of badge
-	// listed says that they are from its facts, and judges that no other book speaks for the shard's parts.
-	listed, judges bool
-}
-
-// line is a handover of one bucket.
-type line struct {
-	book    *book
-	epoch   keyspace.Epoch
-	taken   bool
-	receipt origin.Receipt
-	carried bool
-}
-
-// trail is all the lines of one bucket, the latest first.
-type trail struct {
-	lines []line
-	// unfounded is the epoch of a take that the owner's rows came by, and whose release no book has. It is zero if there is none.
-	unfounded keyspace.Epoch
+	// judges says that no earlier book speaks for the shard's parts.
+	judges bool
 }
 
 // traceReceipts works out the carriage afresh.
 func (l *Layout) traceReceipts() {
 	l.carriage = carriage{uncarried: map[badge]uncarried{}, gaps: map[keyspace.Bucket]bool{}}
-	listed, lines := l.readBooks()
-	for bucket, all := range lines {
+	books, all := l.readBooks()
+	for bucket, lines := range all {
 		route := l.Route(bucket)
 		if route == nil || !l.keepsReceipts(bucket) {
 			continue
 		}
-		slices.SortFunc(all, func(a, b line) int { return cmp.Compare(b.epoch, a.epoch) })
-		t := trail{lines: all}
-		t.follow(listed[route.Shard], route.Epoch+1)
-		behind := t.leftBehind()
-		for shard, epoch := range behind {
-			l.carriage.note(shard, bucket, epoch)
+		verdict := trail.Follow(lines, trail.Book(route.Shard), route.Epoch)
+		for number, epoch := range verdict.Behind {
+			if books[number].judges {
+				l.carriage.note(books[number].of, bucket, epoch)
+			}
 		}
-		if len(behind) > 0 && t.unfounded != 0 {
-			l.carriage.gaps[bucket] = l.heardOut(&t, route.Shard)
+		if len(verdict.Behind) > 0 && verdict.Unfounded != 0 {
+			l.carriage.gaps[bucket] = l.heardOut(lines, verdict.Unfounded, route.Shard)
 		}
 	}
 }
@@ -91,110 +68,30 @@ func (l *Layout) keepsReceipts(bucket keyspace.Bucket) bool {
 	return true
 }
 
-// readBooks returns the books of the shards in the store, and the lines of all books. What an account shows stays true, whatever has become of its shard.
-func (l *Layout) readBooks() (listed []*book, lines map[keyspace.Bucket][]line) {
-	listed, lines = make([]*book, len(l.Facts)), map[keyspace.Bucket][]line{}
-	judged := map[badge]bool{}
-	read := func(b *book, handovers []origin.Handover, buckets int) {
-		b.judges, judged[b.of] = !judged[b.of], true
-		for _, h := range handovers {
-			for _, bucket := range h.Buckets {
-				// A split since then has left each key in a bucket of the same remainder.
-				for part := int(bucket); part < len(l.Routes); part += cmp.Or(buckets, len(l.Routes)) {
-					lines[keyspace.Bucket(part)] = append(lines[keyspace.Bucket(part)], line{book: b, epoch: h.Epoch, taken: h.Taken, receipt: h.Receipt})
-				}
-			}
-		}
+// readBooks also reads the accounts. What one shows stays true, whatever has become of its shard.
+func (l *Layout) readBooks() (books []book, lines trail.Lines) {
+	lines, judged := trail.Lines{}, map[badge]bool{}
+	read := func(of badge, handovers []origin.Handover, buckets int) {
+		lines.Add(trail.Book(len(books)), handovers, buckets, len(l.Routes))
+		books = append(books, book{of, !judged[of]})
+		judged[of] = true
 	}
 	for id, facts := range l.Facts {
-		if !unheard(facts) {
-			listed[id] = &book{of: badge{keyspace.Shard(id), facts.Ownership.Badge}, listed: true}
-			read(listed[id], handoversOf(facts.Ownership), 0)
-		}
+		o := cmp.Or(facts.Ownership, new(origin.Ownership))
+		read(badge{keyspace.Shard(id), o.Badge}, trail.Handovers(o), 0)
 	}
 	for _, account := range slices.Concat(l.removed, l.recorded) {
-		read(&book{of: badge{account.Shard, account.Badge}}, account.Handovers, account.Buckets)
+		read(badge{account.Shard, account.Badge}, account.Handovers, account.Buckets)
 	}
-	return listed, lines
-}
-
-// follow marks the releases that have led to the rows which a shard had just before an epoch.
-func (t *trail) follow(b *book, before keyspace.Epoch) {
-	last := slices.IndexFunc(t.lines, func(h line) bool { return h.book == b && h.epoch < before })
-	if last < 0 {
-		return // It has had the bucket from the start, or has seized it.
-	}
-	epoch := t.lines[last].epoch
-	if !t.lines[last].taken {
-		t.carry(b, epoch) // It has seized back its own rows.
-		return
-	}
-	founded := false
-	for _, take := range t.lines {
-		if take.book != b || take.epoch != epoch || take.receipt == origin.Blank {
-			continue
-		}
-		for _, release := range t.lines {
-			if !release.taken && release.epoch == epoch-1 && release.receipt == take.receipt {
-				founded = true
-				t.carry(release.book, release.epoch)
-			}
-		}
-	}
-	if !founded {
-		t.unfounded = max(t.unfounded, epoch)
-	}
-}
-
-func (t *trail) carry(b *book, released keyspace.Epoch) {
-	news := false
-	for i := range t.lines {
-		if h := &t.lines[i]; h.book == b && h.epoch == released && !h.carried {
-			h.carried, news = true, true
-		}
-	}
-	if news {
-		t.follow(b, released)
-	}
-}
-
-// leftBehind returns, for each shard that has one, the epoch of its last release that is not shown to be carried.
-// Such a release may also be missing from the shard's book. It then came before the book's first line.
-func (t *trail) leftBehind() map[badge]keyspace.Epoch {
-	type summary struct {
-		first    keyspace.Epoch
-		receipts int
-		blank    bool
-	}
-	behind, books := map[badge]keyspace.Epoch{}, map[*book]summary{}
-	for _, h := range t.lines {
-		if !h.book.judges {
-			continue
-		}
-		if !h.taken && !h.carried {
-			behind[h.book.of] = max(behind[h.book.of], h.epoch)
-		}
-		s := books[h.book]
-		s.first, s.blank = h.epoch, s.blank || h.receipt == origin.Blank
-		if !ofRows(h.receipt) {
-			s.receipts++
-		}
-		books[h.book] = s
-	}
-	for b, s := range books {
-		full, overwritten := s.receipts >= origin.MaxHandovers, s.blank && t.unfounded != 0
-		if full || overwritten {
-			behind[b.of] = max(behind[b.of], s.first)
-		}
-	}
-	return behind
+	return books, lines
 }
 
 // heardOut reports whether the shards that might have the release of an unfounded take have answered since the node learned of the owner's claim.
 // If a shard shows another release at that epoch, it is the one that has been restored, and the rest need not answer.
-func (l *Layout) heardOut(t *trail, owner keyspace.Shard) bool {
-	for _, h := range t.lines {
-		if h.book.listed && !h.taken && h.epoch == t.unfounded-1 && l.View(h.book.of.shard).Horizon > l.View(owner).FactsAt {
+func (l *Layout) heardOut(lines []trail.Line, unfounded keyspace.Epoch, owner keyspace.Shard) bool {
+	for _, line := range lines {
+		rival := int(line.Book) < len(l.Shards) && !line.Taken && line.Epoch == unfounded-1
+		if rival && l.Shards[line.Book].Load().Horizon > l.View(owner).FactsAt {
 			return true
 		}
 	}

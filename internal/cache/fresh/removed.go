@@ -12,6 +12,7 @@ import (
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/trail"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
@@ -50,7 +51,7 @@ func (l *Layout) remains(id keyspace.Shard) (protocol.Remains, bool) {
 			r.Abandoned = owned
 		}
 		if len(owned) == 0 { // Only then may the shard be removed, and its own records with it.
-			r.Handovers = handoversOf(ownership)
+			r.Handovers = trail.Handovers(ownership)
 		}
 		for _, table := range l.Tables {
 			r.Buckets = max(r.Buckets, table.Routing.Buckets)
