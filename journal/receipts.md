@@ -13,6 +13,7 @@ The releases on that trail are *carried*. A token from before any other release 
 - A repeated take keeps no receipt, since it compares nothing. Otherwise it would vouch for the second release.
 - The verdict is worked out from the shards' facts each time, and is not stored. A stored one would make a stale fact's mistake permanent.
 - If the trail ends at a take whose release nobody shows, the token's read waits until every shard has answered. Other reads of the bucket go on.
+- Package `rollout` follows the same trail from the primaries' answers, so a query with no node is told too.
 - An emptied shard's account in etcd has its receipts, so the trail passes through a removed shard, and that shard's own tokens are judged alike.
 
 ## What a receipt is

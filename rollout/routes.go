@@ -12,6 +12,7 @@ import (
 
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/trail"
 )
 
 // routes say which keys a shard has, as its set-up knows them.
@@ -23,10 +24,12 @@ type routes struct {
 	moves origin.Ownership
 	// seized has the buckets that it has ever seized.
 	seized keyspace.Buckets
-	at     time.Time
+	// lines are its receipts.
+	lines trail.Lines
+	at    time.Time
 }
 
-const routesSQL = `SELECT buckets, freshet.owned_buckets()::text,
+const routesSQL = `SELECT buckets, format >= 6, freshet.owned_buckets()::text,
   (SELECT coalesce(json_agg(k), '[]')::text FROM (SELECT prefix, kinds, route, method, function, bounds FROM freshet.keys) k),
   (SELECT coalesce(json_agg(c ORDER BY bucket), '[]')::text FROM (SELECT bucket, epoch, owned, owned AND digest = epoch AS seized,
       CASE WHEN NOT owned OR digest & 4294967295 = epoch THEN (digest >> 32) & 4294967295 | 1 END AS rows
@@ -40,7 +43,7 @@ func noRoutes(shard int) routes {
 
 func askRoutes(ctx context.Context, ask Primary, shard int) (routes, error) {
 	rs, buckets, text, claims, seized := noRoutes(shard), 0, "[]", "[]", "[]"
-	if err := ask(ctx, routesSQL, &buckets, &rs.owned, &text, &claims, &seized); err != nil {
+	if err := ask(ctx, routesSQL, &buckets, &rs.moves.KeepsReceipts, &rs.owned, &text, &claims, &seized); err != nil {
 		return rs, err
 	}
 	var tables []struct {
@@ -57,6 +60,10 @@ func askRoutes(ctx context.Context, ask Primary, shard int) (routes, error) {
 		}
 		rs.tables[t.Prefix] = table
 	}
+	if err != nil {
+		return rs, err
+	}
+	err = rs.askReceipts(ctx, ask, buckets)
 	return rs, err
 }
 

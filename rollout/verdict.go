@@ -43,29 +43,33 @@ func (ps *primaries) standing(ctx context.Context, part token.Part, key string, 
 	case part.Shard != owner.routes.shard:
 	case owner.disowns(part):
 		return ofStranger(claim)
-	case owner.keeps(part) && !ps.seizedSince(ctx, part, key, owner):
+	case owner.keeps(part) && !ps.returnedWithout(ctx, part, key, owner):
 		return vouched
 	default:
 		return doubted
 	}
 	// What a shard has once said of a move stays true.
-	if known := p.runs.last().handedOver(part, key, claim); known != doubted {
-		return known
+	known := p.runs.last().handedOver(part, key, claim)
+	if known == doubted {
+		present, err := p.present(ctx)
+		if err != nil {
+			return doubted
+		}
+		known = present.handedOver(part, key, claim)
 	}
-	present, err := p.present(ctx)
-	if err != nil {
+	if known == vouched && ps.leftByMove(ctx, claim.Bucket, part.Shard, part.Epoch, owner) {
 		return doubted
 	}
-	return present.handedOver(part, key, claim)
+	return known
 }
 
-// seizedSince reports whether a key's bucket has come to a part's shard since the part, and may ever have been seized. It may have left with the part's write, and come back without.
-func (ps *primaries) seizedSince(ctx context.Context, part token.Part, key string, owner run) bool {
+// returnedWithout reports whether a key's bucket has come to a part's shard since the part, and may have come without the part's write.
+func (ps *primaries) returnedWithout(ctx context.Context, part token.Part, key string, owner run) bool {
 	claim := owner.routes.place(key).claim
-	return claim.Epoch > part.Epoch && ps.everSeized(ctx, owner, []origin.Claim{claim})
+	return claim.Epoch > part.Epoch && (ps.everSeized(ctx, owner, []origin.Claim{claim}) || ps.leftByMove(ctx, claim.Bucket, part.Shard, part.Epoch, owner))
 }
 
-// mayHaveLostABucket reports whether one that has left or reached a shard since an epoch may have been seized, or still awaits its take.
+// mayHaveLostABucket reports whether one that has left or reached a shard since an epoch may have been seized or moved without its writes, or still awaits its take.
 func (ps *primaries) mayHaveLostABucket(ctx context.Context, r run, since keyspace.Epoch) bool {
 	if since >= r.epoch {
 		return false
@@ -74,7 +78,8 @@ func (ps *primaries) mayHaveLostABucket(ctx context.Context, r run, since keyspa
 	defer cancel()
 	moved := slices.DeleteFunc(slices.Clone(r.routes.moves.Claims), func(c origin.Claim) bool { return c.Epoch <= since })
 	return ps.everSeized(ctx, r, moved) || slices.ContainsFunc(moved, func(c origin.Claim) bool {
-		return !slices.ContainsFunc(ps.shards, func(p *primary) bool { return p.runs.last().routes.placeOf(c.Bucket).here })
+		untaken := !slices.ContainsFunc(ps.shards, func(p *primary) bool { return p.runs.last().routes.placeOf(c.Bucket).here })
+		return untaken || since < ps.behind(c.Bucket, r.routes.shard, r)
 	})
 }
 
@@ -173,7 +178,7 @@ func (s *session) decide(ctx context.Context, key string, parts []token.Part, wo
 		return nil
 	case s.givesUp(err, present):
 		kept = slices.DeleteFunc(slices.Clone(parts), func(part token.Part) bool {
-			return part.Shard != present.routes.shard || !present.keeps(part) || s.primaries.seizedSince(ctx, part, key, present)
+			return part.Shard != present.routes.shard || !present.keeps(part) || s.primaries.returnedWithout(ctx, part, key, present)
 		})
 		return s.report(fmt.Errorf("rollout: %w: %w", freshet.ErrWriteLost, errDoubted), parts, kept)
 	}

@@ -102,3 +102,36 @@ func TestAReaderHearsOfASeizureAfterAQueryOfAnotherBucket(t *testing.T) {
 	seizeAndReturn(home, away)
 	a.gets(home, "lost 1 1", a.queriesAnotherBucket(held))
 }
+
+func TestWithNoNodeAWriteThatAMoveLeftBehindIsReported(t *testing.T) {
+	variants(t, map[string]bool{"no row was compared": false, "the bucket has returned": true}, func(t *testing.T, returns bool) {
+		a := withNoNode(t, layout{shards: 2, settings: fourBuckets})
+		owner, home := a.shards[0], a.shards[1]
+		a.write(home, 1)
+		restore := home.snapshot(home.Primary())
+		owner.asMover("INSERT INTO trips VALUES (1, 1)")
+		owner.exec(home.releaseUnread("{1}"))
+		restore()
+		owner.Primary().Kill() // A query is refused while two primaries that answer have its key.
+		sessions := a.sessions(home, 2)
+		check(t, owner.Primary().Start(t.Context()))
+		home.release("{1}")
+		if returns {
+			home.asMover("UPDATE trips SET rev = 1 WHERE id = 1")
+			home.exec(owner.release("{1}"))
+			owner = home
+		}
+		a.gets(owner, "lost 1 1", append(sessions, a.queriesAnotherBucket(sessions[1]))...)
+	})
+}
+
+func TestWithNoNodeABucketThatReturnsIsNoLoss(t *testing.T) {
+	t.Parallel()
+	a := withNoNode(t, layout{shards: 2, settings: fourBuckets})
+	away, home := a.shards[0], a.shards[1]
+	sessions := a.sessions(home, 2)
+	away.asMover("INSERT INTO trips VALUES (1, 2)")
+	away.exec(home.releaseUnread("{1}"))
+	home.exec(away.releaseUnread("{1}"))
+	a.gets(home, "2 2", sessions...)
+}
