@@ -14,7 +14,7 @@ OLDER_POSTGRES = 16 17
 LINT_VERSION = v2.16.0
 GOLANGCI_LINT ?= $(shell command -v golangci-lint || echo $(GO) run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION))
 
-.PHONY: build binary postgres compiled tools compare audit demo lint dist clean $(CLIENT_CHECKS)
+.PHONY: build binary postgres compiled tools compare audit demo lint lint-when-idle dist clean $(CLIENT_CHECKS)
 .PHONY: test test-all test-rest test-quick test-servers test-packages test-e2e test-simulator test-simulator-race test-flaws
 .PHONY: test-surroundings test-timed test-releases test-chart test-clients test-baseline
 
@@ -44,11 +44,11 @@ in-turn = failed=0; for target in $(1); do $(AGAIN) $$target || failed=1; done; 
 
 # TESTFLAGS=-race adds the race detector.
 RACE = $(filter -race,$(TESTFLAGS))
-# Linux shares the cores between sessions, and each PostgreSQL backend is one. A test's process runs etcd and the
-# proxies, so in CI it gets a session too. Elsewhere it stays where Ctrl-C reaches it.
-GO_TEST = $(GO) test -timeout 60m $(if $(CI),-exec 'setsid --wait')
-# The simulator fills every core, but its clock is virtual. So it gets only the time that real servers leave.
-SIMULATE = $(if $(shell command -v chrt),chrt --idle 0,nice -n 19) $(GO) test -timeout 120m
+GO_TEST = $(GO) test -timeout 60m $(if $(CI),-exec '$(CURDIR)/scripts/in-own-session')
+# Runs a command in the processor time that the tests of real servers leave.
+WHEN_IDLE = $(if $(shell command -v chrt),chrt --idle 0,nice -n 19)
+# The simulator fills every core, but its clock is virtual.
+SIMULATE = $(WHEN_IDLE) $(GO) test -timeout 120m
 # A test with such a name asserts speed, as all of lab/bench's do. Only test-timed runs them.
 TIMED = ^TestTimed
 
@@ -157,6 +157,10 @@ lint:
 	GOOS=windows $(GO) build .
 	GOOS=darwin $(GO) build -o /dev/null ./cmd/freshet
 	for check in $(CLIENT_CHECKS); do $$check lint || exit; done
+
+# For use beside the tests.
+lint-when-idle:
+	$(WHEN_IDLE) $(MAKE) --no-print-directory lint
 
 # Packs a static binary for GOOS and GOARCH with its manual.
 dist:

@@ -153,15 +153,19 @@ func TestANodeJoinsThoughEtcdIsRestoredAfterItHasReadTheRecords(t *testing.T) {
 }
 
 func TestARecordStandsIfTheOnlyNodeDiesJustAfterTheFounding(t *testing.T) {
-	w := newWorld(t)
-	a := w.join("a")
-	w.awaitNaming(a, "x")
-	a.Close()
-	var broken error
-	if w.join("a").View().Records[0].Doubted {
-		broken = errors.New("the record is doubted, though etcd has run throughout")
-	}
-	knownbug.Expect(t, "TF6", knownbug.ByChance(broken))
+	t.Parallel()
+	knownbug.Expect(t, "TF6", knownbug.Provoke(t, func(t *testing.T) error {
+		w := &world{t: t}
+		w.startEtcd()
+		a := w.join("a")
+		w.awaitNaming(a, "x")
+		a.Close()
+		var broken error
+		if w.join("a").View().Records[0].Doubted {
+			broken = errors.New("the record is doubted, though etcd has run throughout")
+		}
+		return broken
+	}))
 }
 
 func TestAMarkStandsIfANodeReturnsThatWasLostTogetherWithEtcd(t *testing.T) {

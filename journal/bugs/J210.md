@@ -22,4 +22,4 @@ Such a node takes 8 s longer to stop.
 `TestANodeThatHasLeftStillAnswersAStockClientWithAnOldMap`.
 
 ## Still open
-The idle client. It sends no node anything before it dials the address at which none is left, so no node can redirect it. `TestAClientThatIsIdleWhileANodeStopsFailsNoRead`, in `test/clients`, is expected to fail with go-redis's defaults.
+The idle client. It sends no node anything before it dials the address at which none is left, so no node can redirect it. `TestAClientThatIsIdleWhileANodeStopsFailsNoRead`, in `test/clients`, is expected to fail with go-redis's defaults. One client failed a read in 2 of 9 runs, and one of 40 clients in 12 of 12.

@@ -123,4 +123,4 @@ No real virtual machine was rolled back.
 
 ## A keeper that is lost while nodes still join (open)
 `TestARowThatWasJustFilledOutlivesALapse` lost its entry in 6 of the 600 seeds from 22,001,000. In seed 22001108, which also fails at e1e8f7cc, a keeper is killed before the other nodes are active. It was traced no further.
-`TestARowOutlivesAKeeperThatIsKilledWhileNodesStillJoin` replays it, and is expected to fail.
+`TestARowOutlivesAKeeperThatIsKilledWhileNodesStillJoin` runs 100 seeds from there. Three show the bug, and ten may.

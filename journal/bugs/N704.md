@@ -16,4 +16,4 @@ The manual warns of it. No node can mend it, since it cannot see that a client h
 None.
 
 ## Test
-`TestPredisGetsItsOwnRowsAfterAPipelineFails`, in `test/clients`, is expected to fail. It runs only where PHP and Predis are installed. CI installs both, if its system has those packages. The bug showed in one of eight runs.
+`TestPredisGetsItsOwnRowsAfterAPipelineFails`, in `test/clients`, is expected to fail. It runs only where PHP and Predis are installed. CI installs both, if its system has those packages. With one client that read the keys in the same order again, the bug showed in one of eight runs. In reverse order it showed in about six of ten, and with up to ten clients in 12 of 12.

@@ -3,7 +3,7 @@
 **Open.** Reads are refused. No wrong answer was seen. It is a case of [twin-followers](twin-followers.md) in which the record never names the first twin.
 
 ## Found by
-The simulator, at seed 2457 of the faults in `TestAShardRecoversFromFiveQuickPromotions`, which is expected to fail. One node watches a shard of four members.
+The simulator, at seed 2457 of the faults in `TestAShardRecoversFromFiveQuickPromotions`. That seed no longer shows the bug and must pass, while seed 598 of `TestRandomPromotions` is expected to fail. One node watches a shard of four members.
 
 ## Cause
 Only the last two of the five promotions matter.

@@ -14,4 +14,4 @@ The node knew no stamp for where the piece began. With nothing to compare, it as
 No change. To take the piece unchecked could join two logs. To send the stamps of other slots' commits with each piece would cost more than the repeat.
 
 ## Test
-`TestAChangeOfStreamsAsksForNoPieceAgain` is expected to fail.
+`TestAChangeOfStreamsAsksForNoPieceAgain` allows it in one of eight seeds. None of seeds 1 to 60 shows it today.

@@ -12,6 +12,7 @@ import (
 )
 
 func TestClientsWorkWithAHealthyCluster(t *testing.T) {
+	t.Parallel()
 	s := startSandbox(t, 4, "2")
 	for name, connect := range libraries {
 		t.Run(name, func(t *testing.T) {
@@ -150,6 +151,7 @@ func isToldWhy(t *testing.T, c client) {
 
 // Each client is given the lost node first. The log says how long each one took.
 func TestClientsRecoverFromTheLossOfANode(t *testing.T) {
+	t.Parallel()
 	for fault, signal := range map[string]syscall.Signal{"killed": syscall.SIGKILL, "frozen": syscall.SIGSTOP} {
 		kinds := []settings{defaults, tuned}
 		if signal == syscall.SIGSTOP {

@@ -11,6 +11,7 @@ import (
 )
 
 func TestExamplesTellARefusalFromAnAbsentRow(t *testing.T) {
+	t.Parallel()
 	s := startSandbox(t, 4, "2")
 	examples := map[string][]string{"Keyv": {"node", "../../examples/keyv/main.mjs"}}
 	if exec.Command("php", "--ri", "redis").Run() == nil {

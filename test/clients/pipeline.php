@@ -4,7 +4,6 @@ error_reporting(E_ERROR);
 require "Predis/Autoloader.php";
 Predis\Autoloader::register();
 [, $address, $pid, $trips] = $argv;
-$cache = new Predis\Client(["tcp://$address"], ["cluster" => "redis", "parameters" => ["read_write_timeout" => 1.5]]);
 $keys = array_map(fn($id) => "trips:$id", range(1, $trips));
 
 function attempt(callable $read)
@@ -16,15 +15,21 @@ function attempt(callable $read)
     }
 }
 
-foreach ($keys as $key) {
-    attempt(fn() => $cache->get($key));
-}
-exec("kill -STOP " . (int) $pid);
-attempt(fn() => $cache->pipeline(fn($pipe) => array_map(fn($key) => $pipe->get($key), $keys)));
-exec("kill -CONT " . (int) $pid);
-foreach ($keys as $key) {
-    $row = attempt(fn() => $cache->get($key));
-    if (is_string($row) && json_decode($row)->status !== $key) {
-        exit("$key gave $row");
+// After the error Predis asks a random node for the map, and the bug does not follow every time. So several clients try.
+for ($try = 0; $try < 10; $try++) {
+    $cache = new Predis\Client(["tcp://$address"], ["cluster" => "redis", "parameters" => ["read_write_timeout" => 1.5]]);
+    foreach ($keys as $key) {
+        attempt(fn() => $cache->get($key));
     }
+    exec("kill -STOP " . (int) $pid);
+    attempt(fn() => $cache->pipeline(fn($pipe) => array_map(fn($key) => $pipe->get($key), $keys)));
+    exec("kill -CONT " . (int) $pid);
+    // In the pipeline's own order, each reply that was left unread could meet its own key.
+    foreach (array_reverse($keys) as $key) {
+        $row = attempt(fn() => $cache->get($key));
+        if (is_string($row) && json_decode($row)->status !== $key) {
+            exit("$key gave $row");
+        }
+    }
+    sleep(2);
 }

@@ -10,13 +10,15 @@ import (
 )
 
 func TestPredisGetsItsOwnRowsAfterAPipelineFails(t *testing.T) {
+	t.Parallel()
 	if exec.Command("php", "-r", `require "Predis/Autoloader.php";`).Run() != nil {
 		t.Skip("Predis is not tested; on Debian, install php-cli and php-predis")
 	}
-	s := startSandbox(t, 4, "2")
-	var broken error
-	if wrong := run(t, "php", "pipeline.php", s.addrs[0], fmt.Sprint(s.pids[0]), fmt.Sprint(trips)); wrong != "" {
-		broken = errors.New(wrong)
-	}
-	knownbug.Assumed(t, "N704", knownbug.ByChance(broken))
+	knownbug.Assumed(t, "N704", knownbug.Provoke(t, func(t *testing.T) error {
+		s := startSandbox(t, 4, "2")
+		if wrong := run(t, "php", "pipeline.php", s.addrs[0], fmt.Sprint(s.pids[0]), fmt.Sprint(trips)); wrong != "" {
+			return errors.New(wrong)
+		}
+		return nil
+	}))
 }

@@ -47,6 +47,7 @@ func reading(t *testing.T, c client, rows int) func() {
 }
 
 func TestClusterClientsGoStraightToAHolder(t *testing.T) {
+	t.Parallel()
 	s := startSandbox(t, 5, "2")
 	for name, connect := range libraries {
 		for _, kind := range []settings{defaults, replicas} {
@@ -64,6 +65,7 @@ func TestClusterClientsGoStraightToAHolder(t *testing.T) {
 }
 
 func TestClientsUseFullCopies(t *testing.T) {
+	t.Parallel()
 	s := startSandbox(t, 6, "all", "--zones", "3")
 	for _, addr := range s.addrs {
 		t.Run("a plain client needs no other node", func(t *testing.T) {

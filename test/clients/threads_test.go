@@ -18,11 +18,15 @@ func loseOnlySeed(t *testing.T, command string) error {
 }
 
 func TestThreadsOfRedisPyGetTheirOwnRowsByGetMany(t *testing.T) {
+	t.Parallel()
 	if err := loseOnlySeed(t, "get_many"); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestThreadsOfRedisPyGetTheirOwnRowsByAPipeline(t *testing.T) {
-	knownbug.Assumed(t, "N609", knownbug.ByChance(loseOnlySeed(t, "mget_nonatomic")))
+	t.Parallel()
+	knownbug.Assumed(t, "N609", knownbug.Provoke(t, func(t *testing.T) error {
+		return loseOnlySeed(t, "mget_nonatomic")
+	}))
 }

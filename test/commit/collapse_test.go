@@ -45,42 +45,45 @@ func TestWritesLeaveAWrappedPoolsQueueEarlyAndApart(t *testing.T) {
 }
 
 func TestCommitsRecoverFromAStall(t *testing.T) {
-	const writes, countFrom, connections = 400, 300, 4
-	shard, _ := startShard(t, 0, config.AcksPrimary)
-	settings, err := pgxpool.ParseConfig(shard.Primary().DSN)
-	check(t, err)
-	// A new backend costs as much as a dozen writes.
-	settings.MaxConns, settings.AfterConnect = connections, func(context.Context, *pgx.Conn) error { time.Sleep(240 * time.Millisecond); return nil }
-	pool, err := pgxpool.NewWithConfig(t.Context(), settings)
-	check(t, err)
-	defer pool.Close()
-	var (
-		all       sync.WaitGroup
-		committed atomic.Int64
-	)
-	for range connections {
-		all.Go(func() { _, _ = pool.Exec(t.Context(), "SELECT pg_sleep(1.3)") })
-	}
-	for i, pace := 0, time.Tick(10*time.Millisecond); i < writes; i++ {
-		<-pace
-		all.Go(func() {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			defer cancel()
-			err := pgx.BeginFunc(ctx, pool, func(tx pgx.Tx) error {
-				if _, err := tx.Exec(ctx, "INSERT INTO trips SELECT $1 FROM pg_sleep(0.02)", i); err != nil {
-					return err
+	knownbug.Expect(t, "write-collapse", knownbug.Provoke(t, func(t *testing.T) error {
+		const writes, countFrom, connections = 400, 300, 10
+		shard, _ := startShard(t, 0, config.AcksPrimary)
+		settings, err := pgxpool.ParseConfig(shard.Primary().DSN)
+		check(t, err)
+		// The pool can take 140 writes a second, and gets 100. After the stall, its oldest callers have 10 to 100 ms left,
+		// so most of them are interrupted, and each of those costs a new backend.
+		settings.MaxConns, settings.AfterConnect = connections, func(context.Context, *pgx.Conn) error { time.Sleep(240 * time.Millisecond); return nil }
+		pool, err := pgxpool.NewWithConfig(t.Context(), settings)
+		check(t, err)
+		defer pool.Close()
+		var (
+			all       sync.WaitGroup
+			committed atomic.Int64
+		)
+		for range connections {
+			all.Go(func() { _, _ = pool.Exec(t.Context(), "SELECT pg_sleep(1.3)") })
+		}
+		for i, pace := 0, time.Tick(10*time.Millisecond); i < writes; i++ {
+			<-pace
+			all.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				err := pgx.BeginFunc(ctx, pool, func(tx pgx.Tx) error {
+					if _, err := tx.Exec(ctx, "INSERT INTO trips SELECT $1 FROM pg_sleep(0.07)", i); err != nil {
+						return err
+					}
+					return new(freshet.Session).Commit(ctx, tx)
+				})
+				if err == nil && i >= countFrom {
+					committed.Add(1)
 				}
-				return new(freshet.Session).Commit(ctx, tx)
 			})
-			if err == nil && i >= countFrom {
-				committed.Add(1)
-			}
-		})
-	}
-	all.Wait()
-	var broken error
-	if n := committed.Load(); n < (writes-countFrom)/2 {
-		broken = fmt.Errorf("%d of the last %d writes committed", n, writes-countFrom)
-	}
-	knownbug.Expect(t, "write-collapse", knownbug.ByChance(broken))
+		}
+		all.Wait()
+		var broken error
+		if n := committed.Load(); n < (writes-countFrom)/2 {
+			broken = fmt.Errorf("%d of the last %d writes committed", n, writes-countFrom)
+		}
+		return broken
+	}))
 }

@@ -129,24 +129,26 @@ func TestAShardThatIsDownDoesNotStopTheOthersAbsences(t *testing.T) {
 // To the nodes, this history is the one above.
 func TestARowThatAnUnheardShardTakesWithoutItsTriggersIsNotCalledAbsent(t *testing.T) {
 	t.Parallel()
-	l := oddAndEven
-	l.nodes = 2
-	c := deploy(t, l)
-	wrong := c.shards[0]
-	wrong.exec("ALTER ROLE freshet NOLOGIN")
-	eventually(t, func() error {
-		ended := pgtest.Value[int](t, wrong.Primary(), "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE usename = 'freshet'")
-		return complain(ended == 0, "the nodes had %d sessions", ended)
-	})
-	c.awaitStale()
-	wrong.unconfine()
-	wrong.exec("INSERT INTO trips VALUES (1, 0)")
-	row, err := c.answer(c.client.GetStrict, "trips:1")
+	knownbug.Assumed(t, "removed-triggers", knownbug.Provoke(t, func(t *testing.T) error {
+		l := oddAndEven
+		l.nodes = 2
+		c := deploy(t, l)
+		wrong := c.shards[0]
+		wrong.exec("ALTER ROLE freshet NOLOGIN")
+		eventually(t, func() error {
+			ended := pgtest.Value[int](t, wrong.Primary(), "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE usename = 'freshet'")
+			return complain(ended == 0, "the nodes had %d sessions", ended)
+		})
+		c.awaitStale()
+		wrong.unconfine()
+		wrong.exec("INSERT INTO trips VALUES (1, 0)")
+		row, err := c.answer(c.client.GetStrict, "trips:1")
 
-	wrong.exec("ALTER ROLE freshet LOGIN")
-	c.remembersUnconfined(0, "trips")
-	c.neverStale("trips:1", tripRow(1, 0))
-	knownbug.Assumed(t, "removed-triggers", knownbug.ByChance(complain(err != nil || string(row) != absent, "a strict read called the row absent")))
+		wrong.exec("ALTER ROLE freshet LOGIN")
+		c.remembersUnconfined(0, "trips")
+		c.neverStale("trips:1", tripRow(1, 0))
+		return complain(err != nil || string(row) != absent, "a strict read called the row absent")
+	}))
 }
 
 func TestATableWithoutTheInterlockTakesAnyRowAndHasNoAbsences(t *testing.T) {

@@ -91,10 +91,12 @@ func TestReadsGoOnWhenThePrimaryDiesInsideARecord(t *testing.T) {
 
 func TestReadsGoOnWithoutScoutsWhenThePrimaryDiesInsideARecord(t *testing.T) {
 	t.Parallel()
-	c := deploy(t, quorum)
-	c.shards[0].refuseScouts()
-	c.killPrimaryInsideARecord()
-	knownbug.Expect(t, "K9", knownbug.ByChance(c.inMemory("trips:1")))
+	knownbug.Expect(t, "K9", knownbug.Provoke(t, func(t *testing.T) error {
+		c := deploy(t, quorum)
+		c.shards[0].refuseScouts()
+		c.killPrimaryInsideARecord()
+		return c.inMemory("trips:1")
+	}))
 }
 
 // killPrimaryInsideARecord warms trips:1 first, and returns once any proof from before the death is too old.

@@ -32,11 +32,13 @@ func deposeAndWake(t *testing.T, l layout) (*tier, *pgshard.Member) {
 
 func TestWithoutScoutsADeposedPrimarysHousekeepingStopsNoRead(t *testing.T) {
 	t.Parallel()
-	l := async
-	l.store.NoScouts = true
-	c, old := deposeAndWake(t, l)
-	pgtest.Exec(t, old, "ANALYZE trips")
-	knownbug.Expect(t, "housekeeping", knownbug.ByChance(c.firstRefusal("trips:1", tripRow(1, 1))))
+	knownbug.Expect(t, "housekeeping", knownbug.Provoke(t, func(t *testing.T) error {
+		l := async
+		l.store.NoScouts = true
+		c, old := deposeAndWake(t, l)
+		pgtest.Exec(t, old, "ANALYZE trips")
+		return c.firstRefusal("trips:1", tripRow(1, 1))
+	}))
 }
 
 func TestADeposedPrimaryStopsReadsByAWriteAndNotByItsHousekeeping(t *testing.T) {

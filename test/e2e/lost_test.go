@@ -74,36 +74,38 @@ func TestAWriteThatItsPrimaryDidNotOutliveIsReported(t *testing.T) {
 
 func TestACleanUpgradeLosesNoWrite(t *testing.T) {
 	t.Parallel()
-	c := deploy(t, solo)
-	s := c.shards[0]
-	tokens := []string{c.tokenOf(s.Primary(), 0, 1)}
-	// The upgrade will also go back to timeline 1, from the second.
-	check(t, s.Primary().Stop(t.Context()))
-	check(t, os.WriteFile(filepath.Join(s.Primary().DataDir, "standby.signal"), nil, 0o644))
-	check(t, s.Primary().Start(t.Context()))
-	s.exec("SELECT pg_promote()")
-	tokens = append(tokens, c.tokenOf(s.Primary(), 1, 1))
-	reader := c.resume(c.tokenOf(s.Primary(), 2, 1))
-	c.reads(reader.GetStrict, "trips:2", tripRow(2, 1))
-	tokens = append(tokens, reader.Token())
+	knownbug.Expect(t, "U302", knownbug.Provoke(t, func(t *testing.T) error {
+		c := deploy(t, solo)
+		s := c.shards[0]
+		tokens := []string{c.tokenOf(s.Primary(), 0, 1)}
+		// The upgrade will also go back to timeline 1, from the second.
+		check(t, s.Primary().Stop(t.Context()))
+		check(t, os.WriteFile(filepath.Join(s.Primary().DataDir, "standby.signal"), nil, 0o644))
+		check(t, s.Primary().Start(t.Context()))
+		s.exec("SELECT pg_promote()")
+		tokens = append(tokens, c.tokenOf(s.Primary(), 1, 1))
+		reader := c.resume(c.tokenOf(s.Primary(), 2, 1))
+		c.reads(reader.GetStrict, "trips:2", tripRow(2, 1))
+		tokens = append(tokens, reader.Token())
 
-	check(t, s.Primary().Upgrade(t.Context()))
-	s.setRev(9, 1)
-	allKept := func(tokens []string) {
-		c.follows("trips:9", tripRow(9, 1))
-		for id, token := range tokens {
-			c.reads(c.resume(token).Get, tripKey(id), tripRow(id, 1))
+		check(t, s.Primary().Upgrade(t.Context()))
+		s.setRev(9, 1)
+		allKept := func(tokens []string) {
+			c.follows("trips:9", tripRow(9, 1))
+			for id, token := range tokens {
+				c.reads(c.resume(token).Get, tripKey(id), tripRow(id, 1))
+			}
 		}
-	}
-	allKept(tokens)
-	c.replaceNodes()
-	allKept(tokens[:2])
-	// To a node that remembers nothing, the read may be from past a copy that was restored and upgraded.
-	row, err := c.answer(c.resume(tokens[2]).Get, "trips:2")
-	if !errors.Is(err, freshet.ErrWriteLost) {
-		check(t, cmp.Or(err, complain(string(row) == tripRow(2, 1), "got %s", row)))
-	}
-	knownbug.Expect(t, "U302", knownbug.ByChance(err))
+		allKept(tokens)
+		c.replaceNodes()
+		allKept(tokens[:2])
+		// To a node that remembers nothing, the read may be from past a copy that was restored and upgraded.
+		row, err := c.answer(c.resume(tokens[2]).Get, "trips:2")
+		if !errors.Is(err, freshet.ErrWriteLost) {
+			check(t, cmp.Or(err, complain(string(row) == tripRow(2, 1), "got %s", row)))
+		}
+		return err
+	}))
 }
 
 // A session of another cluster has an epoch that makes every read wait, for a shard that it may never read.

@@ -32,8 +32,10 @@ func TestMissesGoOnWhileTheOnlySynchronousReplicaIsDown(t *testing.T) {
 
 func TestWithoutScoutsReadsGoOnWhileTheOnlySynchronousReplicaIsDown(t *testing.T) {
 	t.Parallel()
-	c := loseOnlyReplica(t, 3, pgtest.Options{Replicas: 1, NoScouts: true})
-	knownbug.Expect(t, "P203", knownbug.ByChance(c.firstRefusal("trips:2", tripRow(2, 0))))
+	knownbug.Expect(t, "P203", knownbug.Provoke(t, func(t *testing.T) error {
+		c := loseOnlyReplica(t, 3, pgtest.Options{Replicas: 1, NoScouts: true})
+		return c.firstRefusal("trips:2", tripRow(2, 0))
+	}))
 }
 
 func TestMissesGoOnAtOnceWhenTheOnlyReplicaIsLostWithNoCommitWaiting(t *testing.T) {

@@ -184,18 +184,20 @@ func TestAMovedWriteIsNotReportedIfItsShardIsRebuiltAtOnce(t *testing.T) {
 
 func TestAMovedWriteIsNotReportedThoughNoNodeSawItsRelease(t *testing.T) {
 	t.Parallel()
-	c := prepareHandOver(t, 1)
-	c.nodes[0].Pause()
-	c.shards[0].asMover("UPDATE trips SET rev = 1 WHERE id = 3")
-	c.shards[0].exec(c.shards[1].release("{1,3}"))
-	wipe := c.wipe
-	c.wipe = func() { wipe(); c.nodes[0].Resume() }
-	c.rebuild()
-	row, err := c.answer(c.resume(c.survivor).Get, "trips:3")
-	if !errors.Is(err, freshet.ErrWriteLost) && (err != nil || string(row) != tripRow(3, 1)) {
-		t.Fatalf("got %s (%v), want the moved row", row, err)
-	}
-	knownbug.Expect(t, "UN4", knownbug.ByChance(err))
+	knownbug.Expect(t, "UN4", knownbug.Provoke(t, func(t *testing.T) error {
+		c := prepareHandOver(t, 1)
+		c.nodes[0].Pause()
+		c.shards[0].asMover("UPDATE trips SET rev = 1 WHERE id = 3")
+		c.shards[0].exec(c.shards[1].release("{1,3}"))
+		wipe := c.wipe
+		c.wipe = func() { wipe(); c.nodes[0].Resume() }
+		c.rebuild()
+		row, err := c.answer(c.resume(c.survivor).Get, "trips:3")
+		if !errors.Is(err, freshet.ErrWriteLost) && (err != nil || string(row) != tripRow(3, 1)) {
+			t.Fatalf("got %s (%v), want the moved row", row, err)
+		}
+		return err
+	}))
 }
 
 // A take proves that the rows of some release came along, but not that it was the release which the nodes saw.

@@ -48,18 +48,20 @@ func TestAClusterThatWasCutOffNoticesThatAnotherHasAdmittedAPrimary(t *testing.T
 
 func TestAGoClientGetsNoRowFromAnotherLoneNodeWithTheSameURL(t *testing.T) {
 	t.Parallel()
-	c, other := prepare(t, solo), prepare(t, solo)
-	address := c.curtain(c.shards[0], 0)
-	c.start(1)
-	c.follows("trips:1", tripRow(1, 0))
-	c.nodes[0].Kill()
-	address.close()
-	address.behind, other.shards[0].listed[0].url = other.shards[0].Primary().Addr, c.shards[0].listed[0].url
-	address.open()
-	other.shards[0].setRev(1, 7)
-	other.plan(1)
-	other.nodes[0].addr = c.nodes[0].addr
-	other.launch()
-	other.awaitFresh()
-	knownbug.Expect(t, "N16", knownbug.ByChance(c.neverGives(c.client.GetStrict, "trips:1", tripRow(1, 7))))
+	knownbug.Expect(t, "N16", knownbug.Provoke(t, func(t *testing.T) error {
+		c, other := prepare(t, solo), prepare(t, solo)
+		address := c.curtain(c.shards[0], 0)
+		c.start(1)
+		c.follows("trips:1", tripRow(1, 0))
+		c.nodes[0].Kill()
+		address.close()
+		address.behind, other.shards[0].listed[0].url = other.shards[0].Primary().Addr, c.shards[0].listed[0].url
+		address.open()
+		other.shards[0].setRev(1, 7)
+		other.plan(1)
+		other.nodes[0].addr = c.nodes[0].addr
+		other.launch()
+		other.awaitFresh()
+		return c.neverGives(c.client.GetStrict, "trips:1", tripRow(1, 7))
+	}))
 }

@@ -197,15 +197,17 @@ func TestAPrimaryServesBesideATransactionThatBeganAfterItsLastReplicaWasRemoved(
 // A backend that waits for nothing looks like one that has stalled in its commit.
 func TestAPrimaryWithoutReplicasOrAStreamServesBesideAStatementThatOnlyComputes(t *testing.T) {
 	t.Parallel()
-	c := deploy(t, layout{}.with(tripsSchema+"CREATE TABLE riders (id int PRIMARY KEY); INSERT INTO riders VALUES (1)", "trips, riders"))
-	s := c.shards[0]
-	job := pgtest.Connect(t, s.Primary().DSN).PgConn()
-	job.Exec(t.Context(), "BEGIN; UPDATE trips SET rev = 1 WHERE id = 1; DO 'BEGIN SET application_name = computing; LOOP END LOOP; END'")
-	s.await(s.Primary(), "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'computing')")
-	c.restartNodes()
-	c.follows("riders:1", `{"id":1}`)
-	_, err := c.client.Get(t.Context(), "trips:1")
-	knownbug.Expect(t, "TW1", knownbug.ByChance(err))
-	s.exec(fmt.Sprintf("SELECT pg_terminate_backend(%d)", job.PID()))
-	c.follows("trips:1", tripRow(1, 0))
+	knownbug.Expect(t, "TW1", knownbug.Provoke(t, func(t *testing.T) error {
+		c := deploy(t, layout{}.with(tripsSchema+"CREATE TABLE riders (id int PRIMARY KEY); INSERT INTO riders VALUES (1)", "trips, riders"))
+		s := c.shards[0]
+		job := pgtest.Connect(t, s.Primary().DSN).PgConn()
+		job.Exec(t.Context(), "BEGIN; UPDATE trips SET rev = 1 WHERE id = 1; DO 'BEGIN SET application_name = computing; LOOP END LOOP; END'")
+		s.await(s.Primary(), "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'computing')")
+		c.restartNodes()
+		c.follows("riders:1", `{"id":1}`)
+		_, err := c.client.Get(t.Context(), "trips:1")
+		s.exec(fmt.Sprintf("SELECT pg_terminate_backend(%d)", job.PID()))
+		c.follows("trips:1", tripRow(1, 0))
+		return err
+	}))
 }

@@ -156,5 +156,7 @@ func TestANewClientDoubtsANodeWhoseWallClockIsBehind(t *testing.T) {
 }
 
 func TestAPauseIsHiddenFromAClientThatHasNoClockToCompare(t *testing.T) {
-	knownbug.Assumed(t, "K7", knownbug.ByChance(readJustAfterAPause(t, time.Minute)))
+	knownbug.Assumed(t, "K7", knownbug.Provoke(t, func(t *testing.T) error {
+		return readJustAfterAPause(t, time.Minute)
+	}))
 }

@@ -181,7 +181,7 @@ func TestARunPassesThoughAGeneratorIsKeptWaitingForAProcessor(t *testing.T) {
 	} else if broken == nil && !result.Pass {
 		broken = fmt.Errorf("a run with no violation fails:\n%s", result)
 	}
-	knownbug.Expect(t, "K13", knownbug.ByChance(broken))
+	knownbug.Expect(t, "K13", broken)
 }
 
 // runApart plays three hosts and two generators, of which one is paused for a stall in the middle.

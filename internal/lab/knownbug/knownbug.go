@@ -4,6 +4,7 @@ package knownbug
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,10 +22,42 @@ func (id ID) journal() string { return "journal/bugs/" + string(id) + ".md" }
 // either the bug is fixed or the trigger is dead. The known issues must list the bug. Any other breach is the caller's to report.
 func Expect(t testing.TB, id ID, broken error) {
 	t.Helper()
+	mustBeListed(t, id)
+	end(t, id, broken)
+}
+
+// Rare ends a test that has tried many histories, of which a few show a bug by chance. It reports how many
+// did, and fails if those are more than the limit. The known issues must list the bug.
+func Rare(t testing.TB, id ID, shown []error, tries, limit int) {
+	t.Helper()
+	mustBeListed(t, id)
+	t.Logf("known bug %s showed in %d of %d tries, and may in %d", id, len(shown), tries, limit)
+	if len(shown) > limit {
+		t.Fatalf("known bug %s has become more common:\n%v", id, errors.Join(shown...))
+	}
+	if len(shown) > 0 {
+		end(t, id, shown[0])
+	}
+}
+
+// Provoke runs a trigger that a stalled machine can spoil, until its bug shows or five tries have missed.
+// It returns the last try's result, for Expect or Assumed. A try that fails in any other way ends the test.
+// The trigger is a subtest, and must not call Parallel or Skip.
+func Provoke(t *testing.T, trigger func(*testing.T) error) (broken error) {
+	t.Helper()
+	for try := 1; try <= 5 && broken == nil; try++ {
+		if !t.Run(fmt.Sprint("try ", try), func(t *testing.T) { broken = trigger(t) }) {
+			t.FailNow()
+		}
+	}
+	return broken
+}
+
+func mustBeListed(t testing.TB, id ID) {
+	t.Helper()
 	if !strings.Contains(read(t, "docs/known-issues.md"), id.journal()) {
 		t.Fatalf("docs/known-issues.md does not link to %s", id.journal())
 	}
-	end(t, id, broken)
 }
 
 // Assumed is Expect for a test that breaks one of the manual's assumptions, or shows another project's defect. The journal must say why no fix can exist here.

@@ -6,11 +6,10 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/keeper/proof"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sim/check"
 )
 
-// accusedSeed gives randomWithoutRacks the history of journal/bugs/accused-replica.md.
+// accusedSeed once gave randomWithoutRacks the history of journal/bugs/accused-replica.md.
 const accusedSeed = 2457
 
 func randomWithoutRacks() Scenario {
@@ -23,11 +22,7 @@ func accusesAReplicaForGood(v *check.Violation) bool {
 
 func TestAShardRecoversFromFiveQuickPromotions(t *testing.T) {
 	t.Parallel()
-	var broken error
-	if violation := randomWithoutRacks().Run(accusedSeed, nil).Violation; accusesAReplicaForGood(violation) {
-		broken = violation
-	} else if violation != nil {
+	if violation := runSeed(randomWithoutRacks(), accusedSeed).Violation; violation != nil {
 		t.Fatal(violation)
 	}
-	knownbug.Expect(t, "accused-replica", knownbug.ByChance(broken))
 }

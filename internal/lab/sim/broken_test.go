@@ -52,3 +52,26 @@ func brokenBy(t *testing.T, s Scenario, symptoms ...symptom) (broken error) {
 	}
 	return broken
 }
+
+// rarity is how many of some seeds may show a known bug that has no directed history.
+type rarity struct {
+	first, seeds uint64
+	limit        int
+}
+
+// check fails if more seeds than the limit show the symptom, or any shows another.
+func (r rarity) check(t *testing.T, id knownbug.ID, s Scenario, shows symptom) {
+	t.Helper()
+	if testing.Short() || raceDetector {
+		r.seeds = max(1, r.seeds/20)
+	}
+	failures, _ := sweep(s, r.first, r.seeds, int(r.seeds))
+	var shown []error
+	for _, f := range failures {
+		if !shows.matches(f.Violation) {
+			t.Fatalf("seed %d: %v", f.seed, f.Violation)
+		}
+		shown = append(shown, f.Violation)
+	}
+	knownbug.Rare(t, id, shown, int(r.seeds), r.limit)
+}

@@ -1,10 +1,8 @@
 package sim
 
 import (
-	"strings"
 	"testing"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
@@ -68,11 +66,5 @@ func TestASlowNetworkIsNotSentAFeedTwice(t *testing.T) {
 
 func TestAChangeOfStreamsAsksForNoPieceAgain(t *testing.T) {
 	t.Parallel()
-	var broken error
-	if violation := slowNetwork(t, "healthy", false).Run(11, nil).Violation; violation != nil {
-		if broken = violation; !strings.Contains(broken.Error(), "commits were sent where") {
-			t.Fatal(broken)
-		}
-	}
-	knownbug.Expect(t, "repeated-piece", knownbug.ByChance(broken))
+	rarity{first: 11, seeds: 8, limit: 1}.check(t, "repeated-piece", slowNetwork(t, "healthy", false), symptom{check.Recovery, "commits were sent where"})
 }

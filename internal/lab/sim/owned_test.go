@@ -3,7 +3,6 @@ package sim
 import (
 	"testing"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 )
 
@@ -22,7 +21,8 @@ func TestReplicasBringNoLogOfARestartThatNoKeeperHasSeen(t *testing.T) {
 // Elsewhere the judge allows these alarms, so that they hide no other failure.
 func TestRestartsGiveNoAlarmEvenToTokensWithNoRecord(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "U302", knownbug.ByChance(brokenBy(t, Scenario{"runs last only moments", writing(pgmodel.Async), func(w *World) {
+	// About three seeds in 100 show the bug.
+	rarity{first: 1, seeds: 100, limit: 12}.check(t, "U302", Scenario{"runs last only moments", writing(pgmodel.Async), func(w *World) {
 		_, primary, _, _ := w.firstShard()
 		w.checker.NoNeedlessAlarms = true
 		w.cutFromMembers(w.nodes, []*pgmodel.Member{primary}, second)
@@ -31,5 +31,5 @@ func TestRestartsGiveNoAlarmEvenToTokensWithNoRecord(t *testing.T) {
 			w.pass(50 * ms)
 		}
 		w.pass(5 * second)
-	}}, falseLoss)))
+	}}, falseLoss)
 }
