@@ -32,6 +32,6 @@ func (l *Leadership) Address() (Address, bool) {
 	if l.record.Seal != 0 {
 		address.Read = l.record.readAt
 	}
-	successorTakesWrites := m.Primary && !m.Interlock.Closed && m.History.Descends(l.record.History)
+	successorTakesWrites := m.takesWrites() && m.History.Descends(l.record.History)
 	return address, m.leads(l.record.History) || successorTakesWrites
 }

@@ -57,14 +57,16 @@ const (
 // None is while the primary awaits a follower, so that nothing of its log meets the entries of the last.
 func (c *Continuity) Verified(i int) bool {
 	d := &c.members[i].descent
-	return d.standing == verified && d.switchedAt == 0 && !c.awaitsFollower() || flaw.On(flaw.Verify) && !c.Astray(i)
+	shown := d.standing == verified && d.switchedAt == 0 && !c.awaitsFollower()
+	return shown || (flaw.On(flaw.Verify) && !c.Astray(i))
 }
 
 // AwaitsRecord reports whether a replica has caught up, and lacks only a new record by which to be verified.
 func (c *Continuity) AwaitsRecord() bool {
 	return c.count(func(i int) bool {
 		m := &c.members[i]
-		return m.descent.standing == plausible && !m.descent.unseen && m.descent.passed.at == 0 && m.Replayed == c.incarnation.Held
+		verifiable := m.descent.standing == plausible && !m.descent.unseen
+		return verifiable && m.descent.passed.at == 0 && m.Replayed == c.incarnation.Held
 	}) > 0
 }
 
@@ -99,12 +101,13 @@ func (c *Continuity) learnDescent(i int) {
 	if m.Receiver != 0 {
 		d.unseen = c.followsUnseen(i)
 	}
+	gainedFromUnseen := (unseen || d.unseen) && m.Held > d.base.lsn
 	switch {
 	case m.Held <= d.kept:
 		d.standing = verified
 	case m.Backlog:
 		d.kept = 0
-	case d.base.at == 0, (unseen || d.unseen) && d.passed.at == 0 && m.Held > d.base.lsn:
+	case d.base.at == 0, gainedFromUnseen && d.passed.at == 0:
 		d.base, d.kept = sighting{m.Held, m.Received}, 0
 	case d.passed.at == 0 && m.Replayed > max(d.base.lsn, c.relayed(m)):
 		d.passed = sighting{m.Replayed, m.Received}
@@ -124,24 +127,31 @@ func (c *Continuity) confirmSwitches() {
 	}
 }
 
-// followsUnseen reports whether the members that answer have no connection that could be a replica's.
+// followsUnseen reports whether no connection to the primary, or to a verified replica that answers, is known to be a replica's.
+// One is if it has the replica's name, or if there are as many such connections as receivers and no member may be a twin.
 func (c *Continuity) followsUnseen(follower int) bool {
 	unexplained := 1
 	for i := range c.members {
 		m := &c.members[i]
-		if i == follower || c.shard.Members[i].Out || !c.leadership.IsPrimary(i) && (m.Primary || m.silentSince != 0) {
+		answersAsReplica := !m.Primary && m.silentSince == 0
+		maySupply := c.leadership.IsPrimary(i) || answersAsReplica
+		if i == follower || c.shard.Members[i].Out || !maySupply {
+			continue
+		}
+		if m.Receiver != 0 {
+			unexplained++
+		}
+		if answersAsReplica && !c.Verified(i) {
 			continue
 		}
 		for _, standby := range m.Standbys {
 			if standby.Backup {
 				continue
 			}
-			if unexplained--; c.shard.Members[follower].Named(standby.Name) {
+			if c.shard.Members[follower].Named(standby.Name) {
 				return false
 			}
-		}
-		if m.Receiver != 0 {
-			unexplained++
+			unexplained--
 		}
 	}
 	return unexplained > 0 || c.mayHaveTwin(&c.members[follower])
@@ -150,7 +160,9 @@ func (c *Continuity) followsUnseen(follower int) bool {
 // relayed returns how far a replica may have got by following another that is not verified.
 func (c *Continuity) relayed(follower *Member) (lsn wal.LSN) {
 	for i := range c.members {
-		if m := &c.members[i]; m != follower && !m.Primary && len(m.Standbys) > 0 && !c.Verified(i) && m.History.Equal(follower.History) {
+		m := &c.members[i]
+		unverifiedRelay := !m.Primary && len(m.Standbys) > 0 && !c.Verified(i)
+		if m != follower && unverifiedRelay && m.History.Equal(follower.History) {
 			lsn = max(lsn, m.Held)
 		}
 	}
@@ -167,9 +179,11 @@ func (c *Continuity) verify(m, primary *Member) (ahead bool) {
 	d.former = d.former && primary.Sent.Sub(m.firstHeard) < verifyTime
 	before := func(s sighting) bool { return s.at != 0 && s.at <= primary.Sent }
 	sameHistory := m.History.Equal(c.leadership.history)
-	atRest := sameHistory && !m.Backlog && m.Replayed == m.Held && primary.EndsAt(m.Held) && c.movedAt <= m.firstHeard
-	// One that follows nobody may itself have been a twin, and have committed what the primary still has as prepared.
-	mayFollowTwin := d.unseen && c.mayHaveTwin(m) || m.Receiver == 0 && primary.Promotion.Inherits
+	replayedAll := sameHistory && !m.Backlog && m.Replayed == m.Held
+	atRest := replayedAll && primary.EndsAt(m.Held) && c.movedAt <= m.firstHeard
+	// One that follows nobody may itself have been a twin. It may then have logged as much, or have committed what the primary still has as prepared.
+	mayHaveBeenTwin := m.Receiver == 0 && (c.pastFork(m) || primary.Promotion.Inherits)
+	mayFollowTwin := mayHaveBeenTwin || (d.unseen && c.mayHaveTwin(m))
 	switch {
 	case before(d.base) && !primary.Explains(d.base.lsn):
 		*d = descent{}

@@ -65,10 +65,15 @@ func (m *Member) Tried() bool { return m.Sent != 0 || m.silentSince != 0 }
 
 func (m *Member) leads(history wal.History) bool { return m.Primary && m.History.Equal(history) }
 
+// takesWrites reports whether the member last answered as a primary that needs no admission, or has one.
+func (m *Member) takesWrites() bool { return m.Primary && !m.Interlock.Closed }
+
 // promotedInThisRun reports whether the member has been promoted since it last started, and has never been admitted on that timeline.
 // One that merely starts as a primary may have been deposed while it was down.
 func (m *Member) promotedInThisRun() bool {
-	return m.Interlock.Closed && !m.Interlock.Lapsed && m.Resumed != 0 && m.Resumed <= m.History.Began()
+	neverAdmitted := m.Interlock.Closed && !m.Interlock.Lapsed
+	startedBeforeFork := m.Resumed != 0 && m.Resumed <= m.History.Began()
+	return neverAdmitted && startedBeforeFork
 }
 
 // reachedSince reports whether a connection that was made since an instant has led to the server that gave the member's last
@@ -78,11 +83,16 @@ func (m *Member) reachedSince(at clock.Instant) bool {
 	if m.Primary {
 		expected = m.Booted
 	}
-	return m.firstAsked >= at || m.dialed >= at && m.reached == expected
+	return m.firstAsked >= at || (m.dialed >= at && m.reached == expected)
 }
 
 // transacted reports whether the member's next answer shows a transaction as ended that its last did not.
 func (m *Member) transacted(next *origin.Sample) bool {
 	return m.Snapshot.Next-origin.XID(len(m.Snapshot.Running)) != next.Snapshot.Next-origin.XID(len(next.Snapshot.Running)) ||
 		slices.ContainsFunc(m.Snapshot.Running, next.Snapshot.Shows)
+}
+
+// relays reports whether a standby takes its log from the member.
+func (m *Member) relays() bool {
+	return slices.ContainsFunc(m.Standbys, func(s origin.Standby) bool { return !s.Backup })
 }

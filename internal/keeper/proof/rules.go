@@ -19,7 +19,7 @@ func (l *Ledger) prove() {
 	if flaw.On(flaw.Mark) {
 		marks = 0
 	}
-	byAll := !l.Durability.Quorum() || marks > 0 && l.Leadership.Primary() >= 0
+	byAll := !l.Durability.Quorum() || (marks > 0 && l.Leadership.Primary() >= 0)
 	if byAll {
 		proof, l.problem = l.proveByAll()
 	} else {
@@ -84,11 +84,14 @@ const AstrayProblem = "it has log that the primary has lost; rebuild it, or stop
 // Witness reports whether a member's position counts towards a quorum.
 func (l *Ledger) Witness(i int) bool {
 	m := &l.members[i]
-	if !l.Leadership.OnHistory(i) || l.sameServer(i) >= 0 || l.Continuity.Adrift(i) || l.Continuity.mayHoldTwinsLog(i) {
+	mayHaveOtherLog := !l.Leadership.OnHistory(i) || l.Continuity.Adrift(i) || l.Continuity.mayHoldTwinsLog(i)
+	if mayHaveOtherLog || l.sameServer(i) >= 0 {
 		return false
 	}
+	caughtUp := m.caughtUp || flaw.On(flaw.CatchUp)
 	// What a replica has received beyond the fork may be of either timeline.
-	return m.Primary || (m.caughtUp || flaw.On(flaw.CatchUp)) && m.Held <= l.Leadership.history.Shared(m.History)
+	withinHistory := m.Held <= l.Leadership.history.Shared(m.History)
+	return m.Primary || (caughtUp && withinHistory)
 }
 
 // proveByAll uses the primary's position. A deposed primary answers too, so every other member

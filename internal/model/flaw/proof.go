@@ -2,10 +2,11 @@ package flaw
 
 // The flaws of the rules by which a keeper believes a member.
 const (
-	Secure Flaw = "secure" // a commit on any one replica is taken to outlive a failover
-	Mark   Flaw = "mark"   // a mark lowers the number of witnesses at once
-	Rival  Flaw = "rival"  // a primary of another history is taken to acknowledge nothing
-	Verify Flaw = "verify" // a replica's log is taken for the primary's unless it is seen to be longer
+	Secure   Flaw = "secure"    // a commit on any one replica is taken to outlive a failover
+	Mark     Flaw = "mark"      // a mark lowers the number of witnesses at once
+	Rival    Flaw = "rival"     // a primary of another history is taken to acknowledge nothing
+	Verify   Flaw = "verify"    // a replica's log is taken for the primary's unless it is seen to be longer
+	TwinsLog Flaw = "twins-log" // a replica past a fork is a witness, whomever it follows
 )
 
 // The flaws of the rules by which a quorum's proof does without a member.
