@@ -147,3 +147,23 @@ func TestALoneMemberGivesNoProofWhileNoNewConnectionConfirmsItsAddress(t *testin
 		})
 	}
 }
+
+func TestWithoutTheInterlockAMemberThatRefusesNewConnectionsCountsAsSilent(t *testing.T) {
+	for interlock, proves := range map[config.Interlock]bool{config.InterlockOff: false, "": true} {
+		s := newSealed(t, config.AcksPrimary)
+		next := s.config
+		next.Spec.Interlock = interlock
+		s.Reconfigure(s.now, next)
+		s.passProving(t, true)
+		for end := s.now.Add(10 * time.Second); s.now < end; s.pass(10 * time.Millisecond) {
+			if sent, ok := s.dials[b]; ok {
+				delete(s.dials, b)
+				s.Redialed(s.now, b, sent, 0, errors.New("no pg_hba.conf entry"))
+			}
+		}
+		if s.proving() != proves || (!proves && !strings.Contains(s.problem(s.now), "no pg_hba.conf entry")) {
+			t.Errorf("with interlock %q it proves: %t, and the problem is %q", interlock, s.proving(), s.problem(s.now))
+		}
+		s.passProving(t, true)
+	}
+}

@@ -29,6 +29,10 @@ func (k *Keeper) Probed(now clock.Instant, member int, sample origin.Sample) {
 		k.ProbeFailed(now, member, fmt.Errorf("it was set up as shard %d", sample.Ownership.Shard))
 		return
 	}
+	if err := k.prober.CheckAddress(member); err != nil {
+		k.ProbeFailed(now, member, err)
+		return
+	}
 	shared, forked := k.prober.Probed(now, member, &sample)
 	if !k.config.Spec.Members[member].Out {
 		k.guard.Probed(now, member, &sample)

@@ -16,9 +16,12 @@ A read of the record cannot stand in for the dial, as it does for the origin lim
 
 A dial asks for a WAL sender, which a server has even when `max_connections` is used up. Since a failure now costs reads, the dial falls back to an ordinary connection when `max_wal_senders` is used up.
 
+A shard of several members had the same gap under `interlock: off`, where only its own answer shows that a member has not been promoted. There a member now counts as silent once no new connection has reached it for 5 s.
+With the interlock, a server that takes a listed address needs an admission, and the record is the evidence.
+
 ## Cost
 A lone server that takes no new connection from a node stops its shard within 2 s: after a change of password that the node's file does not list, or during a smart shutdown.
 
 ## Test
-`TestALoneMemberGivesNoProofWhileNoNewConnectionConfirmsItsAddress` and `TestARedialReachesAServerWhoseWALSendersAreUsedUp` failed before.
+`TestALoneMemberGivesNoProofWhileNoNewConnectionConfirmsItsAddress` and `TestARedialReachesAServerWhoseWALSendersAreUsedUp` failed before, as did `TestWithoutTheInterlockAMemberThatRefusesNewConnectionsCountsAsSilent`.
 `TestALoneMembersReadsAreRefusedWhileRedialsFailAndGoOnWithAReloadedPassword` shows it on real processes.

@@ -139,6 +139,7 @@ func (pr *Prober) Probed(now clock.Instant, member int, sample *origin.Sample) (
 func (pr *Prober) ProbeFailed(now clock.Instant, member int, err error) {
 	p := &pr.members[member]
 	p.inFlight, p.err = false, err
+	p.address.probeFailed(err)
 	pr.noteSilence(now, member)
 	pr.ledger.OutOfReach(now, member)
 }
