@@ -69,7 +69,7 @@ func (r *runner) probeLoop(task *reactor.Task, member int, requests *requests) {
 			err = notices.exchange(ctx, r.node, prober)
 		}
 		if err == nil {
-			sample.Interlock.Company, err = r.company(ctx, &claim, prober)
+			err = r.seekCompany(ctx, &claim, prober, question, &sample.Interlock)
 		}
 		if limit.Stop(); err != nil {
 			err = cmp.Or(context.Cause(ctx), err)

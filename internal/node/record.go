@@ -39,9 +39,10 @@ func (r *runner) ReadRecord(sent clock.Instant) {
 // WriteRecord implements keeper.Recording.
 func (r *runner) WriteRecord(next protocol.Record) {
 	was := standingOf(r.told)
-	// A keeper that has yet to hear of a new home takes its partner's locks for another cluster's.
+	// A keeper that has yet to hear of a new home takes its partner's locks and slots for another cluster's.
 	var home placement.HomeID
-	if seen := r.accompaniedAt.Load(); seen != nil && (next.Contested && !was.Record.Contested || next.Doubted && !was.Record.Doubted) {
+	givesWay := (next.Contested && !was.Record.Contested) || (next.Doubted && !was.Record.Doubted)
+	if seen := r.accompaniedAt.Load(); seen != nil && givesWay {
 		home = seen.Present()
 	}
 	r.workers.Go(func() {
@@ -56,14 +57,20 @@ func (r *runner) WriteRecord(next protocol.Record) {
 	})
 }
 
-// company tells a member which record this keeper goes by, and returns what it shows of others. It comes before the keeper gets a sample.
-func (r *runner) company(ctx context.Context, claim *probe.Claim, prober *probe.Prober) (origin.Company, error) {
+// seekCompany tells a member which record this keeper goes by, and notes what it shows of others. It comes before the keeper gets a sample.
+func (r *runner) seekCompany(ctx context.Context, claim *probe.Claim, prober *probe.Prober, question origin.Question, shown *origin.Interlock) error {
 	homes := r.node.cluster.Homes()
-	company, err := claim.Exchange(ctx, prober, homes.IDs, r.record().Believed() && homes.InForce)
-	if company != origin.Alone {
+	err := claim.Exchange(ctx, prober, probe.Stand{
+		Homes:            homes.IDs,
+		Lone:             r.node.config.Load().Etcd == nil,
+		Relies:           r.record().Believed() && homes.InForce,
+		SpeaksForMembers: len(r.probes) > 1 && r.interlock().On(),
+		LeaveSlot:        question.LeaveHomeSlot && homes.InForce,
+	}, shown)
+	if shown.Company != origin.Alone || shown.HomeSlot.Foreign() {
 		r.accompaniedAt.Store(homes)
 	}
-	return company, err
+	return err
 }
 
 // takeRecord gives the keeper a view's record, unless it has a later one. It reports whether the view has the keeper's

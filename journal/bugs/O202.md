@@ -30,23 +30,44 @@ A node without etcd neither looked nor took a lock, so it could admit a primary 
 
 At first the home was part of the view, and a test showed that the loss of etcd's data then disturbed every node's view.
 
+## A cluster that was cut off
+A cluster whose keepers are cut off from every member leaves no lock, and neither does one that has stopped. So a second cluster named a primary, lost it, and admitted another.
+The first then reached only the old primary, took the other member for a dead replica, and served stale rows. That was shown on real processes.
+
+It was first held to be undecidable, since "the second cluster's locks ended with its sessions, and nodes write nothing to the store". A second reader (a model) broke that:
+the second cluster hears every member before it believes its record, and can leave a trace there. A physical slot that reserves no WAL takes no transaction id, logs nothing, can be made on a standby, and outlasts a crash.
+
+So a record comes to be believed only once the members have a *home slot*, which names its home and replaces any other (`proof/company.go`, `probe/homeslot.go`).
+Another home's slot on the named primary, or on its would-be successor, doubts the record. It is believed again once every member has answered, or by `freshet promoted`.
+
+| Choice | Why |
+| --- | --- |
+| Only the primary's slot doubts | After a power cut the home is renamed, and a replica that starts late has the old name. To doubt for that would need a person while the old primary is dead. |
+| Slots are replaced only when a primary is about to be named | A cluster that stands by could otherwise depose the one in use, by being first to connect after a restart. |
+| A replica with no room for the slot is excused, and the primary is not | Replicas with no free slot were served before. The keeper tries again each second. |
+| A shard of one member, or with no interlock, makes a slot only in another's place | Its record speaks for no member, so the getting-started file leaves nothing behind. |
+| A node without etcd that finds a cluster's slot needs every member's answer | It otherwise admits a new promotion beside a silent primary, on which it can leave no slot. |
+| The name begins `freshet_OID_directory_` | Under Patroni, format 5's `freshet.replicas()` counts every other physical slot as a standby, and moves would wait for it. |
+
+| Other option | Why not |
+| --- | --- |
+| Rely on the record only while its *own* slot is there | Patroni drops unknown slots at each restart. A primary that restarts beside a dead replica would stop its shard. |
+| That, with `ignore_slots` | It matches whole names or a type. The name changes with the home, and `type: physical` also keeps departed members' slots, which hold WAL. |
+| A few fixed names, used in turn | A cluster is fooled after a whole number of turns, and a node without etcd takes one at each start. |
+| A file, written by a function | It needs a superuser's set-up, and is not synced. |
+
 ## What is left
-A cluster whose keepers are cut off from every member leaves no lock, and neither does one that has stopped. A new cluster must name a primary in the second case, so it does in the first.
-The old one gives way when it next connects to a member that the new one reaches.
-
-If it reaches only the old primary, its reads are stale. That was shown on real processes. In both of these histories, the keepers are cut off from A and B, and then reach only A:
-
-1. B has died meanwhile. Reads must go on, as they must when a primary restarts while a replica is down.
-2. A second cluster has started, has lost A, and has admitted B.
-
-Their etcd and A answer alike in both, since the second cluster's locks ended with its sessions, and nodes write nothing to the store. To refuse in both would stop a shard for a dead replica, which the manual promises not to do.
-The second cluster cannot refuse instead: it sees what the first cluster of any store sees. It stays a known issue.
+- The slot must outlast the first cluster's absence. If Patroni drops it from the old primary when neither cluster reaches that, and that server later outlives its lease as a primary, the first cluster finds no slot and goes on. Patroni's watchdog prevents the second step.
+- A cluster on a *restored copy* of etcd admits a new promotion beside a silent old primary, which it has never reached. The slots that it finds are its own, just as after a power cut of etcd and the primary, where it must admit. So does a node without etcd after another such node.
+- A cluster of 0.5 leaves no slot.
 
 ## Cost
 After etcd is emptied or replaced out of reach, a dead node holds up failovers until `freshet stopped`. A new cluster no longer admits a promotion beside a silent member.
 A keeper's new connection makes one more query, and so does each probe while its record is not believed. etcd has a new key, `home`, and records a new field, both of which the release before ignores.
+Each member of a shard has one more slot, and each keeper looks for it once a second. A first naming takes one more round of probes.
 
 ## Test
 `cluster/home_test.go`, and `TestANodeThatRestartsWithAnotherPrefixAdmitsNoPrimaryBehindTheOthersBack` on real processes. All but the test of a second address of one etcd failed before.
 `TestANodeWithoutEtcdAdmitsNoPrimaryBehindAClustersBack` failed before that node had a home.
-`TestAClusterThatWasCutOffNoticesThatAnotherHasAdmittedAPrimary` shows what is left.
+`TestAClusterThatWasCutOffNoticesThatAnotherHasAdmittedAPrimary` and `TestANodeWithoutEtcdAdmitsNoPrimaryWhileAClusterThatWasCutOffMayReachTheOld`, on real processes, failed before the home slot.
+`keeper/company_test.go` has the keeper's rules, and `probe/homeslot_test.go` what they assume of PostgreSQL.

@@ -11,7 +11,11 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
-const countTierSlots = "(SELECT count(*) FROM pg_replication_slots WHERE slot_name LIKE 'freshet%')"
+// countTierSlots leaves out one home slot, provided that it holds back nothing.
+const countTierSlots = `(SELECT count(*) - least(1, count(*) FILTER (WHERE ` + isHomeSlot + ` AND restart_lsn IS NULL AND xmin IS NULL AND catalog_xmin IS NULL))
+	FROM pg_replication_slots WHERE slot_name LIKE 'freshet%')`
+
+const isHomeSlot = "slot_name ~ '^freshet_[0-9]+_directory_(home|lone)_'"
 
 func TestOpenWriteTransactionAtStartUpBlocksNoReadAndLeaksNoSlot(t *testing.T) {
 	variants(t, bothSources, func(t *testing.T, l layout) {

@@ -274,6 +274,18 @@ func TestPatroniSwitchoverAndFailoverKeepThePromisesUnderLoad(t *testing.T) {
 	}
 	traffic.flows()
 	c.kept("trips:100")
+	for _, m := range p.members { // Patroni has dropped the slots that it does not know from the member that it restarted.
+		eventually(t, func() error {
+			conn, err := pgx.Connect(t.Context(), m.dsn)
+			if err != nil {
+				return err
+			}
+			defer conn.Close(t.Context())
+			var slots int
+			err = conn.QueryRow(t.Context(), "SELECT count(*) FROM pg_replication_slots WHERE "+isHomeSlot).Scan(&slots)
+			return cmp.Or(err, complain(slots == 1, "%s has %d home slots", m.name, slots))
+		})
+	}
 
 	p.crashLevel(second, traffic)
 	third, _ := p.awaitLeader(second, 1)

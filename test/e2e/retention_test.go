@@ -19,7 +19,7 @@ func TestAForgottenTransactionCannotMakeASlotFillTheDisk(t *testing.T) {
 			s.exec(fmt.Sprintf("UPDATE trips SET rev = 1 WHERE id = %d; SELECT pg_switch_wal()", id))
 		}
 		for _, m := range s.Members {
-			s.await(m, "SELECT count(*) = 0 FROM pg_replication_slots WHERE slot_name LIKE 'freshet%'")
+			s.await(m, "SELECT "+countTierSlots+" = 0")
 		}
 	})
 }

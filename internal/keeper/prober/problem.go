@@ -24,7 +24,8 @@ func (pr *Prober) remedy(member int) string {
 		return pr.promotionRemedy(member)
 	}
 	last := !slices.ContainsFunc(members, func(m config.Member) bool { return !m.Out && m.Name != members[member].Name })
-	if last || pr.ledger.Durability.Quorum() && !pr.ledger.Marked() && !pr.ledger.Leadership.Announced(member) || pr.ledger.Leadership.IsPrimary(member) {
+	quorumSparesIt := pr.ledger.Durability.Quorum() && !pr.ledger.Marked() && !pr.ledger.Leadership.Announced(member)
+	if last || quorumSparesIt || pr.ledger.Leadership.IsPrimary(member) {
 		return ""
 	}
 	if primary := pr.ledger.Leadership.NamedPrimary(); primary >= 0 && pr.config.Spec.Interlock.On() && pr.members[primary].err != nil {
@@ -41,7 +42,8 @@ func (pr *Prober) remedy(member int) string {
 func (pr *Prober) promotionRemedy(silent int) string {
 	var waiting []string
 	for i, member := range pr.config.Spec.Members {
-		if i != silent && !member.Out && pr.members[i].err == nil && pr.ledger.Member(i).Interlock.Closed {
+		answers := !member.Out && pr.members[i].err == nil
+		if i != silent && answers && pr.ledger.Member(i).Interlock.Closed {
 			waiting = append(waiting, member.Name)
 		}
 	}

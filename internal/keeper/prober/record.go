@@ -1,6 +1,7 @@
 package prober
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -81,7 +82,8 @@ func (pr *Prober) needsRecord(now clock.Instant, needs Needs) bool {
 			return true
 		}
 		p := &pr.members[i]
-		if p.err == nil && !p.inFlight || pr.config.Spec.Members[i].Out || !pr.ledger.Leadership.Covered(i) {
+		answered := p.err == nil && !p.inFlight
+		if answered || pr.config.Spec.Members[i].Out || !pr.ledger.Leadership.Covered(i) {
 			continue
 		}
 		lateAt := p.sent.Add(2*p.roundTrip + lateAfter)
@@ -126,7 +128,7 @@ func (pr *Prober) AdmissionProblem(now clock.Instant) string {
 	if err := pr.recording.writeErr; err != nil {
 		return fmt.Sprint("the record of the primary cannot be changed, so a promoted member takes no writes: ", err)
 	}
-	if problem := pr.ledger.Leadership.CompanyProblem(); problem != "" {
+	if problem := cmp.Or(pr.ledger.Leadership.CompanyProblem(), pr.ledger.Leadership.HomeSlotProblem()); problem != "" {
 		return problem
 	}
 	for i, member := range pr.config.Spec.Members {
@@ -154,7 +156,8 @@ func (pr *Prober) AdmissionProblem(now clock.Instant) string {
 		return fmt.Sprintf("a move has closed %d of its buckets to writes; finish the move, or to abandon it, run the freshet.reopen that freshet doctor names",
 			pr.ledger.Member(i).Interlock.ClosedBuckets)
 	}
-	if !pr.config.Spec.Interlock.On() || pr.ledger.Leadership.NamedPrimary() < 0 && !pr.PrimaryAnswers(now) {
+	hasPrimary := pr.ledger.Leadership.NamedPrimary() >= 0 || pr.PrimaryAnswers(now)
+	if !pr.config.Spec.Interlock.On() || !hasPrimary {
 		return ""
 	}
 	for i, member := range pr.config.Spec.Members {

@@ -55,6 +55,7 @@ func (pr *Prober) sendProbes(now clock.Instant, needs Needs) {
 		p.sent, p.inFlight = now, true
 		question := needs.Question(now, i)
 		question.Unhurried = unhurried
+		question.LeaveHomeSlot = pr.ledger.WantsHomeSlot(i, pr.config.FormerLists)
 		pr.effects.Probe(i, question)
 	}
 }
@@ -81,7 +82,7 @@ func (pr *Prober) probeDue(now clock.Instant, member int, needs Needs) clock.Ins
 	}
 	// Regular probes leave together, so that a proof is as new as its newest part.
 	regular := p.sent.Next(Interval)
-	if p.err != nil || out && !pr.ledger.Durability.Quorum() { // Only a quorum's proof can use a marked member's answer.
+	if p.err != nil || (out && !pr.ledger.Durability.Quorum()) { // Only a quorum's proof can use a marked member's answer.
 		return regular
 	}
 	// Asking again and again helps only while the member moves or someone new is waiting.

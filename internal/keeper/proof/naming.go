@@ -34,14 +34,15 @@ type namer struct{ *Ledger }
 
 func (n namer) next(formerLists [][]string) protocol.Record {
 	next := n.Leadership.record.Record
-	if n.Leadership.accompanied(origin.Claimed) || !next.Believed() && n.Leadership.accompanied(origin.Watched) {
+	candidate := n.candidate(formerLists)
+	if n.Leadership.opposed() || n.Leadership.superseded(candidate) {
 		next.Doubted, next.Contested = next.Server != "", true
 		return next
 	}
-	if i := n.candidate(formerLists); i >= 0 {
-		next = next.Name(n.servers[i], n.members[i].History)
+	if candidate >= 0 && n.Leadership.slotsAllow(candidate) {
+		next = next.Name(n.servers[candidate], n.members[candidate].History)
 	}
-	if i := n.listed(next.Server); i >= 0 && !next.Ordered && n.Leadership.current(i) && n.members[i].leads(next.History) {
+	if i := n.answeringPrimary(next); i >= 0 {
 		next = n.noteBehind(next, &n.members[i])
 		next.Seal, next.Unsealed = n.members[i].Interlock.Seal, n.unsealed(n.members[i].Interlock.Seal)
 		next = n.passOverLosers(next, &n.members[i])
@@ -54,6 +55,18 @@ func (n namer) next(formerLists [][]string) protocol.Record {
 	return next
 }
 
+// answeringPrimary returns the member that a record names, if that has just answered as the primary of its history, or -1.
+func (n namer) answeringPrimary(r protocol.Record) int {
+	i := n.listed(r.Server)
+	if i < 0 || r.Ordered {
+		return -1
+	}
+	if !n.Leadership.current(i) || !n.members[i].leads(r.History) {
+		return -1
+	}
+	return i
+}
+
 // candidate returns the member to name, or -1. It must be in every list that is in use, because a keeper
 // with a list that lacks it hears all of its own members, and so reads no record.
 func (n namer) candidate(formerLists [][]string) int {
@@ -61,7 +74,9 @@ func (n namer) candidate(formerLists [][]string) int {
 	for i := range n.members {
 		m := &n.members[i]
 		omitted := slices.ContainsFunc(formerLists, func(list []string) bool { return !slices.Contains(list, n.servers[i]) })
-		if !m.Primary || !n.Leadership.current(i) || omitted && !flaw.On(flaw.Lists) || !n.mayName(i) {
+		answersAsPrimary := m.Primary && n.Leadership.current(i)
+		inEveryList := !omitted || flaw.On(flaw.Lists)
+		if !answersAsPrimary || !inEveryList || !n.mayName(i) {
 			continue
 		}
 		if best < 0 || m.History.Timeline > n.members[best].History.Timeline {
@@ -74,31 +89,45 @@ func (n namer) candidate(formerLists [][]string) int {
 // mayName reports whether a member that answers as a primary is to take the place of the named one.
 func (n namer) mayName(i int) bool {
 	r, m := &n.Leadership.record, &n.members[i]
-	switch believed := r.Server != "" && (!r.Doubted || flaw.On(flaw.Doubt)); {
+	believed := r.Server != "" && (!r.Doubted || flaw.On(flaw.Doubt))
+	named, namedPrimary := i == n.Leadership.named(), i == n.Leadership.NamedPrimary()
+	switch {
 	case believed && r.Ordered:
-		return i == n.Leadership.named() || n.supplants(i)
+		return named || n.supplants(i)
 	case believed:
-		return i != n.Leadership.NamedPrimary() && n.succeeds(i)
-	case m.promotedInThisRun() && !r.Contested && i != n.Leadership.NamedPrimary() && !n.Leadership.hasLost(i):
+		return !namedPrimary && n.succeeds(i)
+	}
+	newlyPromoted := m.promotedInThisRun() && !namedPrimary && !n.Leadership.hasLost(i)
+	if newlyPromoted && !n.Leadership.contested() {
 		// Whomever a lost record named, that one has answered or could be deposed.
-		return n.count(func(j int) bool { return !n.Leadership.current(j) && !n.gone(j) }) == 0 && (n.leadsNewest(i) || n.hasWonAfterAll(i))
+		awaited := func(j int) bool { return !n.Leadership.current(j) && !n.gone(j) }
+		return n.count(awaited) == 0 && (n.leadsNewest(i) || n.hasWonAfterAll(i))
 	}
 	// A lost record may have named any member that is silent.
+	allHeard := n.allCurrent() && n.Leadership.vanished() == ""
+	alone := allHeard && (n.leadsUncontested(i) || n.hasWonAfterAll(i))
+	onRecord := namedPrimary || (r.Ordered && named)
+	return alone && (r.Server == "" || onRecord || n.succeeds(i))
+}
+
+// leadsUncontested reports whether a member leads alone, and no other's answer speaks against it.
+func (n namer) leadsUncontested(i int) bool {
+	m, named := &n.members[i], n.Leadership.named()
 	// If the named one has been upgraded, or has become this one's replica, the other replicas are apart from the record until that changes.
 	replica := func(j int) bool { return j >= 0 && !n.members[j].Primary && n.members[j].History.Equal(m.History) }
-	follows := func(j int) bool {
-		return replica(j) && (i == n.Leadership.named() || replica(n.Leadership.named()) && n.Leadership.current(n.Leadership.named()))
-	}
+	hasSucceeded := i == named || (replica(named) && n.Leadership.current(named))
+	follows := func(j int) bool { return replica(j) && hasSucceeded }
 	// A twin is a rival only from its second answer on, and the naming would outlast that.
 	twin := func(j int) bool {
 		other := &n.members[j]
 		return other.Started != m.Started && other.leads(m.History) && n.Leadership.heeded(j)
 	}
 	contests := func(j int) bool {
-		return twin(j) || n.Rival(j) || n.Continuity.Reverted(j) || j != i && n.Leadership.Apart(j) && !follows(j)
+		secondPrimary := twin(j) || n.Rival(j) || n.Continuity.Reverted(j)
+		staysApart := j != i && n.Leadership.Apart(j) && !follows(j)
+		return secondPrimary || staysApart
 	}
-	alone := n.allCurrent() && n.Leadership.vanished() == "" && (n.leadsAlone(i) && n.count(contests) == 0 || n.hasWonAfterAll(i))
-	return alone && (r.Server == "" || r.Ordered && i == n.Leadership.named() || i == n.Leadership.NamedPrimary() || n.succeeds(i))
+	return n.leadsAlone(i) && n.count(contests) == 0
 }
 
 // leadsNewest reports whether a member is the primary of the newest history, or would be once it is named.
@@ -129,14 +158,16 @@ func (n namer) succeeds(i int) bool {
 	if i == n.Leadership.named() && !n.members[i].reachedSince(n.Leadership.record.namedAt) {
 		return false
 	}
-	return n.members[i].History.Descends(n.Leadership.record.History) && !n.Leadership.hasLost(i) || n.supplants(i)
+	promoted := n.members[i].History.Descends(n.Leadership.record.History) && !n.Leadership.hasLost(i)
+	return promoted || n.supplants(i)
 }
 
 // passOverLosers notes the other primaries that the named one has outlasted, as when two replicas are promoted at once.
 func (n namer) passOverLosers(next protocol.Record, named *Member) protocol.Record {
 	for i := range n.members {
 		m := &n.members[i]
-		if m.Primary && n.Leadership.current(i) && named.Sent > m.promotedAt && !m.History.Descends(next.History) {
+		outlasted := named.Sent > m.promotedAt && !m.History.Descends(next.History)
+		if m.Primary && n.Leadership.current(i) && outlasted {
 			next = next.PassOver(protocol.Primary{Server: n.servers[i], History: m.History})
 		}
 	}
@@ -153,14 +184,15 @@ func (n namer) supplants(i int) bool {
 	r, m := &n.Leadership.record, &n.members[i]
 	listed, contends := n.listed(r.Server), !n.Leadership.hasLost(i)
 	// A replica that was started as a primary has the named one's admission in its log, and a twin has none.
-	continues := m.History.Descends(r.History) || m.History.Equal(r.History) && m.Interlock.Lapsed
+	continues := m.History.Descends(r.History) || (m.History.Equal(r.History) && m.Interlock.Lapsed)
 	promoted := contends && continues && n.Leadership.awaitsNaming(i)
 	// The operator has left no other member in service, or has given the shard another database system.
 	chosen := contends && (n.Solo() || m.History.System != r.History.System)
 	if listed < 0 && !n.Leadership.awaitsNaming(i) {
 		// The server may have a new address.
 		moved := m.History.Equal(r.History) || m.History.System != r.History.System
-		return moved && n.allCurrent() && contends && !n.Leadership.Apart(i)
+		unopposed := n.allCurrent() && !n.Leadership.Apart(i)
+		return moved && contends && unopposed
 	} else if listed < 0 || n.shard.Members[listed].Out {
 		return (promoted || chosen) && !n.namedIsFollowed(i)
 	}
@@ -174,7 +206,7 @@ func (n namer) supplants(i int) bool {
 	default:
 		// Patroni restarts a primary as a standby that follows nobody.
 		follows := named.Receiver != 0 && (m.History.Equal(named.History) || m.History.Descends(named.History))
-		return promoted || follows && !n.mayFollowAnother(listed, i)
+		return promoted || (follows && !n.mayFollowAnother(listed, i))
 	}
 }
 
@@ -201,11 +233,13 @@ func (n namer) rivalsUnder(next protocol.Record) []string {
 			return false
 		}
 		disowned := n.shard.Members[i].Out && !slices.Contains(next.Usurpers, server)
-		return server == next.Server || disowned || n.Leadership.current(i) && !apart(&n.members[i].Sample, next)
+		hasReturned := n.Leadership.current(i) && !apart(&n.members[i].Sample, next)
+		return server == next.Server || disowned || hasReturned
 	})
 	for i, server := range n.servers {
 		m := &n.members[i]
-		if m.writesApart && n.Leadership.current(i) && server != next.Server && apart(&m.Sample, next) && !slices.Contains(rivals, server) {
+		stillApart := m.writesApart && n.Leadership.current(i) && apart(&m.Sample, next)
+		if stillApart && server != next.Server && !slices.Contains(rivals, server) {
 			rivals = append(rivals, server)
 		}
 	}

@@ -36,7 +36,8 @@ func (l *Leadership) Recall(now clock.Instant, record protocol.Record) (changed 
 		return false
 	}
 	ordered := record.Ordered && !record.Doubted && record.Count != r.Count
-	if r.seenAt == 0 || ordered || record.Server != r.Server || !record.History.Equal(r.History) {
+	namesAnother := record.Server != r.Server || !record.History.Equal(r.History)
+	if r.seenAt == 0 || ordered || namesAnother {
 		r.namedAt, r.readAt, r.activity = now, 0, activity{}
 		for i := range l.members {
 			l.members[i].writesApart, l.members[i].absence.broke = false, false
@@ -71,7 +72,7 @@ func (l *Leadership) NamedPrimary() int {
 func (l *Leadership) LeadsOnRecord(i int) bool {
 	takesWrites := func(j int) bool {
 		m := &l.members[j]
-		return j != i && m.Primary && !m.Interlock.Closed && m.silentSince == 0
+		return j != i && m.takesWrites() && m.silentSince == 0
 	}
 	return i == l.named() && !l.record.Ordered && l.count(takesWrites) == 0
 }
@@ -90,24 +91,29 @@ func (l *Leadership) Admits(i int) wal.History {
 // Sealed reports whether the record can speak for silent members.
 func (l *Leadership) Sealed() bool {
 	i := l.NamedPrimary()
-	if i < 0 || !l.shard.Interlock.On() || l.record.Doubted && !flaw.On(flaw.Doubt) {
+	believed := !l.record.Doubted || flaw.On(flaw.Doubt)
+	if i < 0 || !l.shard.Interlock.On() || !believed {
 		return false
 	}
 	shown := l.members[i].Interlock
-	return shown.Company != origin.Claimed && shown.Seal != 0 && shown.Seal == l.record.Seal && (!shown.Leaky || flaw.On(flaw.Leaky))
+	soleCluster := shown.Company != origin.Claimed && !shown.HomeSlot.Foreign()
+	sealOnRecord := shown.Seal != 0 && shown.Seal == l.record.Seal
+	return soleCluster && sealOnRecord && (!shown.Leaky || flaw.On(flaw.Leaky))
 }
 
 // Covered reports whether the record can speak for this member.
 func (l *Leadership) Covered(i int) bool {
 	hasSeal := !slices.Contains(l.record.Unsealed, l.servers[i]) || l.record.OnlyBehind(l.servers[i]) || flaw.On(flaw.Seal)
-	return hasSeal && l.Sealed() && i != l.named() && !l.members[i].writesApart
+	mayTakeWrites := i == l.named() || l.members[i].writesApart
+	return hasSeal && l.Sealed() && !mayTakeWrites
 }
 
 // Discarded reports whether a member answers as a primary that takes writes, on a history that has lost to the named primary's.
 func (l *Leadership) Discarded(i int) bool {
 	m := &l.members[i]
 	answers := m.silentSince == 0 || !l.Covered(i)
-	return m.Primary && !m.Interlock.Closed && !l.shard.Members[i].Out && answers && l.record.Discards(m.History)
+	writesOnDiscarded := m.takesWrites() && l.record.Discards(m.History)
+	return writesOnDiscarded && !l.shard.Members[i].Out && answers
 }
 
 // DiscardedProblem explains Discarded to the operator.
@@ -126,13 +132,17 @@ func (l *Leadership) doubles(i int) bool {
 	// The named one may only be restarting. A record that is believed speaks for it until it names another.
 	// Neither a doubt nor an order brings back one that has lost to it, unless it is seen to follow.
 	m := &l.members[named]
-	return !r.Doubted && !r.Ordered || m.leads(r.History) && m.silentSince == 0 || m.Receiver == 0 && l.hasLost(i)
+	recordSpeaks := !r.Doubted && !r.Ordered
+	namedStillLeads := m.leads(r.History) && m.silentSince == 0
+	lostToNamed := m.Receiver == 0 && l.hasLost(i)
+	return recordSpeaks || namedStillLeads || lostToNamed
 }
 
 // Unadmitted reports whether a member has been promoted beside the named one, and takes no writes. It may never be named, as when
 // it was split off on purpose, so it gives no proof or fill until then. A replica with its history shows nothing: it may follow a twin.
 func (l *Leadership) Unadmitted(i int) bool {
-	return l.members[i].Primary && l.awaitsNaming(i) && l.record.History.System != 0 && l.servers[i] != l.record.Server
+	anotherIsNamed := l.record.History.System != 0 && l.servers[i] != l.record.Server
+	return l.members[i].Primary && l.awaitsNaming(i) && anotherIsNamed
 }
 
 // awaitsNaming reports whether a member is a primary that takes no writes, and has taken none that the record does not know of.
@@ -140,21 +150,6 @@ func (l *Leadership) Unadmitted(i int) bool {
 func (l *Leadership) awaitsNaming(i int) bool {
 	shown := l.members[i].Interlock
 	return shown.Closed && (!shown.Lapsed || l.record.Believed())
-}
-
-// accompanied reports whether a member shows keepers of another record. Either record could name a primary that the
-// other does not, so none comes to be believed beside another, and the later of two that are believed gives way.
-func (l *Leadership) accompanied(least origin.Company) bool {
-	return l.count(func(i int) bool { return l.current(i) && l.members[i].Interlock.Company >= least }) > 0
-}
-
-// CompanyProblem explains that another cluster keeps this one from naming a primary. It is empty otherwise.
-func (l *Leadership) CompanyProblem() string {
-	if l.record.Believed() || !l.accompanied(origin.Watched) {
-		return ""
-	}
-	return "nodes with another etcd or etcd.prefix use this shard, or a node with none, so these name no primary, and reads need an answer from every member; " +
-		"stop those nodes, or give them the same etcd"
 }
 
 // UnadmittedProblem explains Unadmitted to the operator.
@@ -206,7 +201,7 @@ func (l *Leadership) recordProblem() string {
 		return problem
 	}
 	if l.shard.Patroni != nil && !r.Believed() {
-		return cmp.Or(l.CompanyProblem(), unconfirmedProblem)
+		return cmp.Or(l.CompanyProblem(), l.HomeSlotProblem(), unconfirmedProblem)
 	}
 	if server := l.vanished(); server != "" {
 		return fmt.Sprintf(vanishedProblem, server)
@@ -214,7 +209,8 @@ func (l *Leadership) recordProblem() string {
 	if l.awaitsRecord() && !flaw.On(flaw.Record) {
 		return fmt.Sprintf("no primary of timeline %d is on record yet; if this lasts, see that etcd answers, and run freshet promoted for the member that is the primary", l.history.Timeline)
 	}
-	if r.History.System == 0 || l.history.System == 0 || r.Allows(l.history) || flaw.On(flaw.Record) {
+	bothKnown := r.History.System != 0 && l.history.System != 0
+	if !bothKnown || r.Allows(l.history) || flaw.On(flaw.Record) {
 		return ""
 	}
 	return fmt.Sprintf("the last primary on record is %s, on timeline %d, and timeline %d does not continue that; "+
@@ -231,7 +227,8 @@ func (l *Leadership) recordProblem() string {
 // Under Patroni, its own addresses must answer for the list.
 func (l *Leadership) vanished() string {
 	r := &l.record
-	if !r.Doubted || r.Ordered || l.shard.Patroni != nil || l.listed(r.Server) < 0 {
+	inDoubt := r.Doubted && !r.Ordered
+	if !inDoubt || l.shard.Patroni != nil || l.listed(r.Server) < 0 {
 		return ""
 	}
 	for _, server := range slices.Concat(r.Successors, r.Struck) {
@@ -280,6 +277,8 @@ func (l *Leadership) UncoveredProblem(i int) string {
 		return "the shard has interlock: off"
 	case l.record.Server == "":
 		return "no primary is on record yet"
+	case l.record.Doubted && l.record.Contested:
+		return "another cluster has used this shard, and may have admitted another primary"
 	case l.record.Doubted:
 		return "etcd may have been restored, and its record of the primary is in doubt"
 	case primary < 0 || primary == i:
@@ -306,7 +305,9 @@ func (l *Leadership) recent(sent clock.Instant) bool {
 // a named member that is merely silent, or else a restart of that one would bring an older log back.
 func (l *Leadership) hasLost(i int) bool {
 	primary := protocol.Primary{Server: l.servers[i], History: l.members[i].History}
-	return l.record.History.Descends(primary.History) || slices.ContainsFunc(l.record.PassedOver, primary.Equal) || l.admittedItself(i) || l.outlived(i)
+	deposed := l.record.History.Descends(primary.History) || l.admittedItself(i)
+	passedOver := slices.ContainsFunc(l.record.PassedOver, primary.Equal)
+	return deposed || passedOver || l.outlived(i)
 }
 
 // admittedItself reports whether a deposed primary takes writes under the record's history. That is not the named one at a new address:

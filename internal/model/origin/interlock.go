@@ -53,4 +53,7 @@ type Interlock struct {
 	Admitting bool
 	// Company is looked for only while the keeper's record is not believed, and when the session first relies on it.
 	Company Company
+	// HomeSlot can be a second old while it is the keeper's own. HomeSlotProblem is why the keeper's could not be made, if that was tried.
+	HomeSlot        HomeSlot
+	HomeSlotProblem string
 }

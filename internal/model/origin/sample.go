@@ -115,6 +115,8 @@ type Question struct {
 	// Admit is the history whose primary may take writes. The probe's session holds the admission lock for as long as it
 	// is asked to, and shows a primary of just that history.
 	Admit wal.History
+	// LeaveHomeSlot has the keeper's HomeSlot made, in place of any that the member's last answer showed.
+	LeaveHomeSlot bool
 	// History is the shard's. A primary that it has left behind may answer with Sample.UnwrittenSince.
 	History wal.History
 	// DDL has a primary's probe find out Sample.NoDDL, which costs the server more.

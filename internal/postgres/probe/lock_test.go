@@ -180,11 +180,11 @@ func TestAnotherRolesLocksHideNoKeeperFromAnother(t *testing.T) {
 	tell := func(home placement.HomeID, edition protocol.Edition) (testProber, origin.Company, protocol.Edition) {
 		p := open(t, shard, m)
 		p.take(none)
-		company, err := new(Claim).Exchange(t.Context(), p.Prober, []placement.HomeID{home}, true)
-		shardtest.Must(t, err)
+		var shown origin.Interlock
+		shardtest.Must(t, new(Claim).Exchange(t.Context(), p.Prober, Stand{Homes: []placement.HomeID{home}, Relies: true}, &shown))
 		seen, err := new(Notices).Exchange(t.Context(), p.Prober, edition, true)
 		shardtest.Must(t, err)
-		return p, company, seen
+		return p, shown.Company, seen
 	}
 	p, _, _ := tell("a", own)
 	squat := pgtest.Value[string](t, m, "SELECT string_agg(format('SELECT pg_advisory_lock(%s, %s)', classid, objid), ';') FROM pg_locks WHERE locktype = 'advisory'")
