@@ -137,7 +137,7 @@ func TestALoneMemberGivesNoProofWhileNoNewConnectionConfirmsItsAddress(t *testin
 			if age := s.now.Sub(s.horizon); age < protocol.UsableAlone {
 				t.Errorf("the node would still serve, by a proof that is %v old", age)
 			}
-			if problem := s.report.Health.Problem; !strings.Contains(problem, "new connections fail") || !strings.Contains(problem, cause) {
+			if problem := s.report.Problem; !strings.Contains(problem, "new connections fail") || !strings.Contains(problem, cause) {
 				t.Errorf("the node is told: %s", problem)
 			}
 			s.pass(time.Second)
