@@ -22,13 +22,15 @@ Nodes read the mark with the shard's buckets, and remember the last eight. `fres
 | Take the mark from the comment that `freshet.table_restored` reads | A plan that is made under an older snapshot would keep the old mark for the life of its connection. A function's text is always read as it is now. |
 | **Mix the mark into the database's name** | Chosen. A database that was never restored keeps its name. |
 
+A read's part cannot name a database, since `rollout` of release 0.5 takes one that does for its own. So a node that answers a later read turns a part from before the restore into a writer's part that names none, which merges with no new one.
+
 ## What it does not cover
-A read's part names no database, since `rollout` of release 0.5 takes one that does for its own. Two of those still merge across a restore. That takes a second read of a row that changed after the restore,
-which either overlaps the first or brings the token past 512 bytes. The session then misses the `LOST` for a row that it had only seen.
+Two reads of one session can overlap, so that the later one is sent without the earlier one's part. If the first is answered before a restore, and the second with a row that was written after it, cookies still merge their parts.
+The session then misses the `LOST` for a row that it had only seen.
 
 ## Cost
 A token from before a restore stays beside later ones until its loss is reported. One more index look-up in each fingerprint.
 
 ## Test
-`TestAWriteAfterADumpsRestoreDoesNotHideAnEarlierOnesLoss` got the older row without the fix, and `TestANoteOfARestoreIsEnoughToEndEarlierTokens` no `LOST`.
+`TestAWriteAfterADumpsRestoreDoesNotHideAnEarlierOnesLoss` and `TestAReadAfterADumpsRestoreDoesNotHideAnEarlierOnesLoss` got the older row without the fix, and `TestANoteOfARestoreIsEnoughToEndEarlierTokens` no `LOST`.
 `TestATokenFromAfterARestoreOutlastsAnUpgrade` has what must give no alarm.

@@ -1,4 +1,4 @@
-# V406: One table's restore was silent in three set-ups (open during the restore)
+# V406: One table's restore was silent in three set-ups (the rest is assumed)
 
 ## Found by
 An independent tester (a model), on real processes.
@@ -22,7 +22,22 @@ Nodes refuse such a table, and `freshet.publish()` notes the restore and renews 
 | Mark the table, a column or an index | Users comment on those, and `LIKE ... INCLUDING ALL` copies the last two. |
 | Tell a whole database's restore by the parent's own mark | Built first. It missed [R501](R501.md). The mark now has the oid of `freshet.shard`. |
 
-## Still open
+## What is assumed
+Whoever restores a single table or partition stops its writers and runs `SELECT freshet.note_restore()` first. These two histories run the same statements, under the same settings:
+
+1. A partition is set aside, and an old dump that has none of Freshet's marks makes it anew. A session's write is gone.
+2. The same is done with a dump that was taken after the write, to move the partition to other storage. Nothing is gone.
+
+A second model tried to tell them apart, and found no way:
+
+| Attempt | Why it fails |
+| --- | --- |
+| Compare the rows with the old partition's | That takes a scan at every detach or drop, and with no event trigger the old rows are gone before any of Freshet's code runs. A migration may also change rows on purpose. |
+| Keep a mark in the rows | The tables are the application's. |
+| Read the dump's age | A dump's statements have no time or position. |
+| Report both | With no event trigger, every migration that rebuilds a table would give `LOST`. With them it is affordable for a partition that keeps its name, but would be one more sign that a rename or a crash evades. |
+
+## Where the signs end
 With event triggers, a partition whose predecessor was detached or renamed, or dropped before a crash, shows only by its trigger or its comment, as below.
 To note a detached partition's name too was weighed, and not built. With no trigger or comment, a dump from before the detach looks like an archive from after it, whose return loses nothing.
 
@@ -34,4 +49,4 @@ A needless alarm after an archived partition's dump is loaded. A comment on each
 
 ## Test
 `TestADumpOfOnePartitionIsReported` and `TestADumpOfOneTableOrPartitionIsReportedWithNoEventTrigger` fail without their fixes. `TestNeitherAMigrationNorAWholeDumpPassesForAPartitionsRestore` has what must give no alarm.
-`TestASessionThatReadsDuringAPartitionsRestoreIsToldWithNoEventTrigger` and `TestARenamedPartitionsRestoreIsNotedWithNoTriggersOrComments` are expected to fail.
+`TestASessionThatReadsDuringAPartitionsRestoreIsToldWithNoEventTrigger` and `TestARenamedPartitionsRestoreIsNotedWithNoTriggersOrComments` break the assumption.

@@ -71,7 +71,7 @@ func TestASessionThatReadsDuringAPartitionsRestoreIsToldWithNoEventTrigger(t *te
 	c := withNoEventTriggers(t, "part", "")
 	loser := c.restoreAlone("part", "--section=pre-data", "--section=data")
 	c.follows("trips:1", tripRow(1, 0))
-	knownbug.Expect(t, "V406", c.untold(c.resume(loser), "trips:1"))
+	knownbug.Assumed(t, "V406", c.untold(c.resume(loser), "trips:1"))
 }
 
 func TestATablesRestoreIsReportedForWritesThatAMoveBrought(t *testing.T) {

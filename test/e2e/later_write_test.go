@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
@@ -81,4 +82,26 @@ func (c *tier) knowsTheLogOf(written, key, want string) {
 			c.Errorf("the read of %s turned token %s into %s", key, written, session.Token())
 		}
 	}
+}
+
+func TestAReadAfterADumpsRestoreDoesNotHideAnEarlierOnesLoss(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, solo)
+	s := c.shards[0]
+	restore := s.dump("--table=trips")
+	// A read adds a part only if the row has just changed.
+	sees := func(held string, id int) (next string) {
+		eventually(t, func() error {
+			s.setRev(id, 1)
+			session := c.resume(held)
+			_, err := session.GetStrict(t.Context(), tripKey(id))
+			next = session.Token()
+			key, _ := token.EncodeKey(nil, []byte(tripKey(id)))
+			return complain(err == nil && strings.Contains(next, "."+string(key)), "the token is %q (%v)", next, err)
+		})
+		return next
+	}
+	earlier := sees("", 1)
+	restore()
+	c.isToldOnce(token.WithoutKeys(sees(earlier, 2)), "trips:1", tripRow(1, 0))
 }

@@ -103,7 +103,7 @@ func TestALoneNodeThatStartsOnAnotherServerEndsEarlierTokens(t *testing.T) {
 			c.isToldOnce(loser, "trips:1", tripRow(1, 0))
 			return
 		}
-		knownbug.Expect(t, "H510", c.untold(c.resume(loser), "trips:1"))
+		knownbug.Assumed(t, "H510", c.untold(c.resume(loser), "trips:1"))
 	})
 }
 

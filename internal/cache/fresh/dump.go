@@ -105,6 +105,17 @@ func (g *Lineage) namesDatabase(part *token.Part) bool {
 	return part.NamesDatabase() && !slices.ContainsFunc(g.marks, onlyARestore)
 }
 
+// setApart keeps a reader's part from before a dump from merging with later ones, and reports whether it was such a part.
+// A reader's part cannot name a database, so it becomes a writer's that names none. It is lost as either.
+func (v *View) setApart(part *token.Part) bool {
+	g := &v.Lineage
+	replaced := part.Position.LSN < g.floor() && part.Seen() && part.Incarnation == g.Current && !v.disowns(part)
+	if replaced {
+		part.Exact = true
+	}
+	return replaced
+}
+
 // floor is where the surviving writes of the present log begin, as far as is known.
 func (g *Lineage) floor() wal.LSN { return max(g.Restored().At, g.tableRestored) }
 

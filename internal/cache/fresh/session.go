@@ -211,7 +211,11 @@ func (t *session) text(l *Layout, dst []byte) []byte {
 		if part.Unread() && !l.alien(part) && !l.aliens.recent(part, t.read.Arrived) {
 			continue
 		}
-		if v := l.View(part.Shard); v == nil || !v.implies(part, t.read.Arrived) || l.leftBehind(part, nil) {
+		v := l.View(part.Shard)
+		if v != nil && v.setApart(part) {
+			t.changed = true
+		}
+		if v == nil || !v.implies(part, t.read.Arrived) || l.leftBehind(part, nil) {
 			kept = append(kept, *part)
 		}
 	}

@@ -57,7 +57,7 @@ func TestARenamedPartitionsRestoreIsNotedWithNoTriggersOrComments(t *testing.T) 
 	if !pgtest.Value[bool](t, m, "SELECT "+isRestored) {
 		missed = errors.New("no token is lost")
 	}
-	knownbug.Expect(t, "V406", missed)
+	knownbug.Assumed(t, "V406", missed)
 }
 
 func TestATableThatIsRenamedIntoPlaceWhileUnfitIsNotRestored(t *testing.T) {
