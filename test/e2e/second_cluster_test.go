@@ -2,12 +2,15 @@ package e2e
 
 import (
 	"cmp"
+	"fmt"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/lab/released"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/sandbox/relay"
 )
@@ -127,6 +130,39 @@ func TestAMemberKeepsOneHomeSlotAndADroppedOneCostsNoRead(t *testing.T) {
 	c.writeOnceAdmitted(s.Primary().DSN, 1)
 	c.follows("trips:1", tripRow(1, 1))
 	s.await(s.Primary(), "SELECT "+homeSlots+" = '"+later+"'")
+}
+
+// While a replica is dead, a doubt of the record would stop the reads for good.
+func TestAnUpgradeAndAMoveToAnotherEtcdBesideADeadReplicaDoubtNoRecord(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, asyncPair)
+	s := c.shards[0]
+	const homeSlots = "(SELECT coalesce(string_agg(slot_name, ' '), '') FROM pg_replication_slots WHERE " + isHomeSlot + ")"
+	restartEach := func(rev int) {
+		for _, n := range c.nodes {
+			n.Stop(syscall.SIGTERM, patience)
+			c.run(n)
+		}
+		s.setRev(1, rev)
+		c.follows("trips:1", tripRow(1, rev))
+		c.awaitSealed()
+	}
+	c.program = released.Last.Program(t)
+	c.start(2)
+	c.awaitSealed()
+	s.Members[1].Kill()
+
+	restartEach(1)
+	s.await(s.Primary(), "SELECT "+homeSlots+" <> ''")
+	earlier := pgtest.Value[string](t, s.Primary(), "SELECT "+homeSlots)
+
+	c.etcd = fmt.Sprintf("etcd: {endpoints: ['http://%s']}\n", c.startEtcd())
+	for _, n := range c.nodes {
+		c.configure(n)
+		n.Signal(syscall.SIGHUP)
+	}
+	s.await(s.Primary(), "SELECT "+homeSlots+" NOT LIKE '%"+earlier+"%'")
+	restartEach(2)
 }
 
 func TestAGoClientGetsNoRowFromAnotherLoneNodeWithTheSameURL(t *testing.T) {
