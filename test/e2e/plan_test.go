@@ -79,6 +79,10 @@ func (c *tier) adopt(file string) {
 	c.follows("trips_by_rider_2:2", trip)
 	c.follows("trips_by_rider_3:2", "["+trip+"]")
 	c.follows("a_B_x_y__by_rider_null:2:1", "[]")
+
+	c.shards[0].exec("ALTER TABLE trips ADD private text DEFAULT 'hush'")
+	c.shards[0].exec("UPDATE trips SET note = 'a'")
+	c.follows("trips_by_rider_2:2", strings.Replace(trip, `"note":null`, `"note":"a"`, 1))
 }
 
 func TestAPlanOfOneDatabaseIsServedAsItIs(t *testing.T) {
@@ -86,8 +90,8 @@ func TestAPlanOfOneDatabaseIsServedAsItIs(t *testing.T) {
 	c := newTier(t)
 	c.addShard(layout{schema: unplannedSchema, store: pgtest.Options{Settings: map[string]string{"max_slot_wal_keep_size": "-1"}}})
 	file, err := c.planned(nil, "6 of 9", "max_slot_wal_keep_size is unlimited",
-		`key: [rider], where: {gone: [f], note: [a, b, null], state: [new, "null"]}}`,
-		"by: [rider], order: [at desc], limit: 20}", "# - {name: users_by_phone", `ON "public"."users" ("id", "phone")`,
+		`key: [rider], where: {gone: [f], note: [a, b, null], state: [new, "null"]}, columns: [id, rider, state, at, gone, note]}`,
+		"by: [rider], order: [at desc], limit: 20, columns: [", "# - {name: users_by_phone", `ON "public"."users" ("id", "phone")`,
 		`"folded": it has an expression`, `"noted": its condition`, `"log" has no primary key`, "has type numeric", `"riders" is a view`)
 	check(t, err)
 	c.adopt(file)
@@ -107,10 +111,22 @@ func TestAPlanOfShardsHasOnlyTheRoutingThatItIsTold(t *testing.T) {
 	}
 	file, err := c.planned([]string{"--routing", "{by: modulo, buckets: 4}", "--route-by", "rider", "--reference", "cities",
 		"--route-by", "codes=code", "--routing", "codes={by: hash, function: crc32}"},
-		"5 of 11", "{name: trips, key: [rider, id], route_by: rider}", "keep a link table", "its routing is not known",
+		"5 of 11", "{name: trips, key: [rider, id], route_by: rider, columns: [", "keep a link table", "its routing is not known",
 		"on shard 0, there is no table", "its key differs between shards 0 and 1")
 	check(t, err)
 	c.adopt(file)
+}
+
+// To drop any column of the identity stops the table's reads.
+func TestAPlanAdvisesAnIdentityWithNoColumnOfAnotherProposal(t *testing.T) {
+	t.Parallel()
+	c := newTier(t)
+	s := c.addShard(layout{schema: unplannedSchema + "CREATE TABLE checks (id int PRIMARY KEY, code int NOT NULL UNIQUE, slug text NOT NULL UNIQUE, owner int NOT NULL UNIQUE)"})
+	_, err := c.planned([]string{"--table", "checks"}, `"checks" ("id", "code");`, `"checks" ("id", "slug");`)
+	check(t, err)
+	s.exec("CREATE UNIQUE INDEX chosen ON checks (id, code); ALTER TABLE checks REPLICA IDENTITY USING INDEX chosen")
+	_, err = c.planned([]string{"--table", "checks"}, "yes    a row by (code)", `"checks" ("id", "code", "owner");`)
+	check(t, err)
 }
 
 func TestAPlanDoesNotTakeAShardsMembersForShards(t *testing.T) {

@@ -118,6 +118,5 @@ func Join(table string, columns []string) string {
 }
 
 func (t Table) columnCountError() error {
-	return fmt.Errorf("the primary key of %s has %d columns; join them with colons, and write a colon inside text as %%3A",
-		t.Name, len(t.Key))
+	return fmt.Errorf("a key of %s has %d columns; join them with colons, and write a colon inside text as %%3A", t.Name, len(t.Key))
 }

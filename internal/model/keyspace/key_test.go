@@ -38,7 +38,7 @@ func TestAKeyHasOneSpelling(t *testing.T) {
 		{tableOf(Text), "t:a\x00", "zero byte"},
 		{tableOf(Text, Int32), "t:a%3Ab%25:7", ""},
 		{tableOf(Text, Int32), "t:a:b:7", "has 2 columns"},
-		{tableOf(Text, Int32), "t:a", "has 2 columns"},
+		{tableOf(Text, Int32), "t:a", "a key of t has 2 columns"},
 		{tableOf(Text, Int32), "t:a%3ab:07", `spelled "t:a%3Ab:7"`},
 		{tableOf(Text, Int32), "t:5%:7", `spelled "t:5%25:7"`},
 		{tableOf(), "t:1", "has 0 columns"},

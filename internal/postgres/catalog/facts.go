@@ -45,6 +45,8 @@ type facts struct {
 	listedBy map[oid]string
 	// interlocked is as in request.
 	interlocked bool
+	// proposed says that the tables are ways in which a relation could be read, of which few may be wanted.
+	proposed bool
 	// shard is zero until the set-up SQL has run.
 	shard shardRow
 }

@@ -19,6 +19,7 @@ func Foresee(ctx context.Context, conn *pgconn.PgConn, spec config.Spec) ([]orig
 		return nil, fmt.Errorf("read the catalog: %w", err)
 	}
 	f.assumeSetUp(spec)
+	f.proposed = true
 	return f.describe(spec).Tables, nil
 }
 

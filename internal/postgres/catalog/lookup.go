@@ -162,42 +162,11 @@ func (f *facts) checkIdentity(spec config.Spec, t *table, tree []relationFact) e
 			if f.keys[r.OID].find(column.Name).Identity {
 				continue
 			}
-			fix := f.widenIdentity(spec, t, r)
-			if r.Kind == partitionedTable {
-				fix += ", and do the same for each partition"
-			}
+			fix := f.identityFix(spec, tree[0], r)
 			return fmt.Errorf("the replica identity of %s lacks column %q, so the log does not have its old values; %s", r.qualified(), column.Name, fix)
 		}
 	}
 	return nil
-}
-
-// widenIdentity returns a fix that does for all of a relation's look-ups, since it can have only one identity.
-func (f *facts) widenIdentity(spec config.Spec, t *table, r relationFact) string {
-	siblings := map[int]bool{}
-	for i := range f.relations {
-		if uint32(f.relations[i].OID) == t.plan.OID {
-			siblings[f.relations[i].Config] = true
-		}
-	}
-	var needed []columnFact
-	for _, column := range f.columns {
-		if siblings[column.Config] && slices.Contains(spec.Tables[column.Config].KeyColumns(), column.Name) {
-			needed = append(needed, column)
-		}
-	}
-	if slices.ContainsFunc(needed, func(c columnFact) bool { return !c.NotNull }) {
-		return fmt.Sprintf("run ALTER TABLE %s REPLICA IDENTITY FULL, which briefly locks it", r.qualified())
-	}
-	slices.SortFunc(needed, func(a, b columnFact) int { return int(a.Number - b.Number) })
-	var names []string
-	for _, name := range identifiers(slices.Concat(t.primaryKey, needed)) {
-		if !slices.Contains(names, name) {
-			names = append(names, name)
-		}
-	}
-	return fmt.Sprintf("run CREATE UNIQUE INDEX %s%s ON %s (%s); ALTER TABLE %[3]s REPLICA IDENTITY USING INDEX %[2]s, which briefly locks it",
-		r.concurrently(), sqltext.Identifier(fmt.Sprintf("identity%d_%s", len(names), r.Name)), r.qualified(), strings.Join(names, ", "))
 }
 
 func identifiers(columns []columnFact) (names []string) {

@@ -120,8 +120,6 @@ func checkStorage(r relationFact) error {
 		return fmt.Errorf("%s has no primary key; add one", name)
 	case r.Deferrable:
 		return fmt.Errorf("the primary key of %s is deferrable, so two rows can briefly share a key; replace it with one that is not", name)
-	case r.Identity == identityNothing || r.Identity == identityIndex && !r.KeyIsIdentity:
-		return fmt.Errorf("the replica identity of %s lacks its primary key; run ALTER TABLE %[1]s REPLICA IDENTITY DEFAULT", name)
 	}
 	return nil
 }
@@ -135,9 +133,8 @@ func (f *facts) table(spec config.Spec, index int, tree []relationFact) (*table,
 		if err := checkStorage(r); err != nil {
 			return nil, err
 		}
-		if r.Identity == identityFull && f.keys[r.OID].Withheld {
-			return nil, fmt.Errorf("PostgreSQL rejects updates of %s, which has REPLICA IDENTITY FULL and a generated column that is not published; "+
-				"run ALTER TABLE %[1]s REPLICA IDENTITY DEFAULT", sqltext.Identifier(r.Name))
+		if err := f.checkPublishedIdentity(spec, tree[0], r); err != nil {
+			return nil, err
 		}
 		root = r
 	}

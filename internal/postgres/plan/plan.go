@@ -41,8 +41,6 @@ type Table struct {
 	Unplaced bool `json:"unplaced,omitempty"`
 	// Ways starts with that by primary key.
 	Ways []*Way `json:"ways"`
-
-	surveyed relation
 }
 
 // Way is one way to read a table.
@@ -86,13 +84,13 @@ func Make(ctx context.Context, q Request) (*Plan, error) {
 	for _, r := range relations {
 		if len(wanted) == 0 || slices.Contains(wanted, r.Relation) {
 			base, known := where.place(r)
-			p.Tables = append(p.Tables, &Table{Relation: r.Relation, Unplaced: !known && len(q.URLs) > 1, Ways: propose(r, base), surveyed: r})
+			p.Tables = append(p.Tables, &Table{Relation: r.Relation, Unplaced: !known && len(q.URLs) > 1, Ways: propose(r, base)})
 		}
 	}
 	nameWays(p.Tables)
 	for batch := range slices.Chunk(p.Tables, batchSize) {
-		for kind, ways := range group(batch) {
-			if err := s.judge(ctx, ways, kind.unplaced); err != nil {
+		for unplaced, ways := range byPlacement(batch) {
+			if err := s.judge(ctx, ways, unplaced); err != nil {
 				return nil, err
 			}
 		}
@@ -110,17 +108,13 @@ func Make(ctx context.Context, q Request) (*Plan, error) {
 	return p, nil
 }
 
-// class is what ways must have in common to be judged together. The catalog advises one replica identity for all of a relation's
-// look-ups, so a nullable column that nobody reads by would make it advise FULL for the others too.
-type class struct{ unplaced, nullable bool }
-
-func group(tables []*Table) map[class][]*Way {
-	groups := map[class][]*Way{}
+// byPlacement parts the ways of the tables whose routing is not known, under true, from the others.
+func byPlacement(tables []*Table) map[bool][]*Way {
+	groups := map[bool][]*Way{}
 	for _, t := range tables {
 		for _, w := range t.Ways {
 			if w.Entry != "" {
-				kind := class{t.Unplaced, slices.ContainsFunc(w.table.KeyColumns(), t.surveyed.nullable)}
-				groups[kind] = append(groups[kind], w)
+				groups[t.Unplaced] = append(groups[t.Unplaced], w)
 			}
 		}
 	}

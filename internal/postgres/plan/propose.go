@@ -15,6 +15,7 @@ const startingLimit, startingMaxRows = 20, 100
 
 // propose lists the reads that a relation's indexes suggest. Base says where its rows lie.
 func propose(r relation, base config.Table) []*Way {
+	base.Columns = r.allColumns() // Without a list, a private column that a migration adds would be served too.
 	primary, first := r.primaryKey(), base
 	if base.RouteBy != "" && !slices.Contains(primary, base.RouteBy) {
 		first.Key = slices.Concat([]string{base.RouteBy}, primary)

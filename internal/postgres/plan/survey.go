@@ -34,9 +34,8 @@ type relation struct {
 }
 
 type column struct {
-	Name    string
-	NotNull bool `json:"not_null"`
-	Type    uint32
+	Name string
+	Type uint32
 	// Labels are an enum's, by oid.
 	Labels map[uint32]string
 }
@@ -88,8 +87,10 @@ func (r relation) column(name string) column {
 	return column{}
 }
 
-func (r relation) has(name string) bool      { return r.column(name).Name != "" }
-func (r relation) nullable(name string) bool { return !r.column(name).NotNull }
+// allColumns returns their names in the table's order.
+func (r relation) allColumns() []string { return r.names(slices.Sorted(maps.Keys(r.Columns))) }
+
+func (r relation) has(name string) bool { return r.column(name).Name != "" }
 
 func (r relation) primaryKey() []string {
 	for _, i := range r.Indexes {

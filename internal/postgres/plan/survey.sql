@@ -1,6 +1,6 @@
 -- A row for each relation of the application. It judges nothing, and calls no function that would lock one.
 SELECT json_build_object('schema', nspname, 'name', relname,
-  'columns', (SELECT json_object_agg(attnum, json_build_object('name', attname, 'not_null', attnotnull, 'type', atttypid::bigint,
+  'columns', (SELECT json_object_agg(attnum, json_build_object('name', attname, 'type', atttypid::bigint,
       'labels', (SELECT json_object_agg(oid, enumlabel) FROM pg_enum WHERE enumtypid = atttypid)))
     FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped),
   'indexes', (SELECT json_agg(json_build_object('name', i.relname, 'primary', indisprimary, 'unique', indisunique, 'btree', i.relam = 403,

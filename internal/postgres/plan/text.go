@@ -15,6 +15,7 @@ import (
 const (
 	heading = `# A starting file from freshet doctor --plan. Delete the entries that you do not read: the set-up puts triggers on every table here.
 # A list's order and bound are only proposed. Make them your query's.
+# Keep only the columns that you read. No other is served, and a migration that drops a listed one stops the entry's reads.
 `
 	passwordHint = `# The set-up makes role freshet. Give it a password, and then:
 # database: {password: {file: password}}

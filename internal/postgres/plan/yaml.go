@@ -58,6 +58,7 @@ func tableText(t config.Table) string {
 		{"order", sequence(t.Order)}, {"limit", strconv.Itoa(t.Limit)}, {"max_rows", strconv.Itoa(t.MaxRows)},
 		{"route_by", scalar(t.RouteBy)}, {"reference", reference},
 		{"routing", routingText(keyspace.Routing{By: t.Routing.By, Function: t.Routing.Function, Bounds: t.Routing.Bounds})},
+		{"columns", sequence(t.Columns)},
 	})
 }
 

@@ -1,5 +1,27 @@
 -- Names all the tables that cannot be served. The set-up stops for one that it would harm, or whose rows it cannot place.
 
+-- Tells a migration that it has stopped a table's reads. That harms no write, so it fails only a migration that has asked for that.
+CREATE OR REPLACE FUNCTION freshet.reads_stop(why text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF coalesce(nullif(current_setting('freshet.keep_reads', true), '')::boolean, false) THEN
+    RAISE 'freshet.keep_reads is on, so this change is undone' USING ERRCODE = 'object_not_in_prerequisite_state', DETAIL = 'Otherwise: ' || why;
+  END IF;
+  RAISE WARNING '%', why;
+END
+$$;
+
+-- The statements that give a table or partition a replica identity that serves all of a cached table's look-ups.
+CREATE OR REPLACE FUNCTION freshet.mend_identity_sql(root oid, part oid) RETURNS text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  needed name[] := freshet.needed_identity(root, ARRAY(SELECT unnest(names) FROM freshet.keys WHERE relation = root));
+BEGIN
+  RETURN CASE WHEN needed <@ freshet.needed_identity(root, '{}') THEN format('ALTER TABLE %s REPLICA IDENTITY DEFAULT', part::regclass)
+    ELSE freshet.widen_identity_sql(part, needed) END;
+END
+$$;
+
 -- PostgreSQL rejects UPDATE and DELETE on a published table whose replica identity is missing or
 -- cannot be published, and a columnar one rejects INSERT. This says why that could befall a table or its
 -- partitions, or why their writes would not be in the log, with the fix.
@@ -10,7 +32,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
     SELECT relation
     UNION ALL
     SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = tree.oid JOIN pg_class c ON c.oid = inhrelid WHERE relispartition)
-  SELECT c.oid, format(problem, c.oid::regclass, extname)
+  SELECT c.oid, format(problem, c.oid::regclass, extname, CASE WHEN relreplident <> 'd' THEN freshet.mend_identity_sql(relation, c.oid) END)
   FROM tree JOIN pg_class c USING (oid) LEFT JOIN pg_index k ON indrelid = c.oid AND indisprimary
     LEFT JOIN (pg_depend JOIN pg_extension e ON refclassid = e.tableoid AND refobjid = e.oid)
       ON classid = c.tableoid AND objid = c.oid AND objsubid = 0 AND deptype = 'n', LATERAL (SELECT CASE
@@ -23,9 +45,9 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
     WHEN indexrelid IS NULL THEN '%s has no primary key; add one'
     WHEN NOT indimmediate THEN 'the primary key of %s is deferrable; replace it with one that is not'
     WHEN relreplident = 'n' OR relreplident = 'i' AND NOT freshet.logs_old(c.oid, freshet.index_columns(indexrelid))
-      THEN 'the replica identity of %s lacks its primary key; run ALTER TABLE %1$s REPLICA IDENTITY DEFAULT'
+      THEN 'the replica identity of %s lacks its primary key; run %3$s'
     WHEN relreplident = 'f' AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v' AND NOT attisdropped)
-      THEN '%s has a virtual generated column and REPLICA IDENTITY FULL; run ALTER TABLE %1$s REPLICA IDENTITY DEFAULT'
+      THEN '%s has a virtual generated column and REPLICA IDENTITY FULL; make any look-up''s key NOT NULL, and run %3$s'
   END) AS found(problem)
   WHERE problem IS NOT NULL
 $$;
@@ -55,7 +77,7 @@ BEGIN
 END
 $$;
 
--- Warns of a column for which nodes will refuse a table. That harms no write, so it fails no migration.
+-- Warns of a column for which nodes will refuse a table.
 CREATE OR REPLACE FUNCTION freshet.warn_of_columns(k freshet.keys) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -69,8 +91,11 @@ BEGIN
         THEN 'column %I is a virtual generated column; make it STORED, or list the other columns under `columns`'
     END) AS found(reason)
     WHERE attrelid = k.relation AND attnum > 0 AND NOT attisdropped AND reason IS NOT NULL
+    UNION ALL
+    SELECT format('it has no column %I; correct `columns`', listed) FROM unnest(k.columns) listed
+    WHERE NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = k.relation AND attname = listed)
   LOOP
-    RAISE WARNING 'Freshet will refuse reads of %: %', k.prefix, problem;
+    PERFORM freshet.reads_stop(format('Freshet will refuse reads of %s: %s', k.prefix, problem));
   END LOOP;
   PERFORM freshet.warn_of_lookup(k) WHERE freshet.lookups() ? k.prefix;
 END

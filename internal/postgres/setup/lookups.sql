@@ -170,7 +170,7 @@ BEGIN
   SELECT string_agg(DISTINCT quote_ident(listed), ', ') INTO lacking FROM jsonb_array_elements_text(lookup->'columns') listed
   WHERE listed <> ALL (freshet.selectors(k));
   IF lacking IS NOT NULL THEN
-    RAISE WARNING 'Freshet will refuse reads of %: % has no column %; correct the look-up', k.prefix, k.relation::regclass, lacking;
+    PERFORM freshet.reads_stop(format('Freshet will refuse reads of %s: %s has no column %s; correct the look-up', k.prefix, k.relation::regclass, lacking));
     RETURN;
   END IF;
   SELECT min(part::regclass::text) INTO lacking FROM freshet.tree(k.relation, is_list) part JOIN pg_class c ON c.oid = part
@@ -178,15 +178,15 @@ BEGIN
     WHERE indrelid = part AND indisvalid AND lookup->'columns' ? has[1]::text
       AND (is_list AND has @> k.names OR indisunique AND indimmediate AND lookup->'columns' @> to_jsonb(has)));
   IF lacking IS NOT NULL THEN
-    RAISE WARNING 'Freshet will refuse reads of %: % has no %index for it; freshet doctor prints the statement that makes one',
-      k.prefix, lacking, CASE WHEN is_list THEN '' ELSE 'unique ' END;
+    PERFORM freshet.reads_stop(format('Freshet will refuse reads of %s: %s has no %sindex for it; freshet doctor prints the statement that makes one',
+      k.prefix, lacking, CASE WHEN is_list THEN '' ELSE 'unique ' END));
   END IF;
   -- Partitions come first, so that their parent's index finds theirs, and builds none under its lock.
   SELECT string_agg(freshet.widen_identity_sql(part, needed), E'\n' ORDER BY n DESC) INTO lacking
   FROM freshet.tree(k.relation) WITH ORDINALITY AS tree(part, n) WHERE NOT freshet.logs_old(part, k.names);
   IF lacking IS NOT NULL THEN
-    RAISE WARNING E'Freshet will refuse reads of %: the replica identity of % lacks its key; run this, in which ALTER TABLE briefly locks the table:\n%',
-      k.prefix, k.relation::regclass, lacking;
+    PERFORM freshet.reads_stop(format(E'Freshet will refuse reads of %s: the replica identity of %s lacks its key; run this, in which ALTER TABLE briefly locks the table:\n%s',
+      k.prefix, k.relation::regclass, lacking));
   END IF;
 END
 $$;

@@ -15,7 +15,7 @@ BEGIN
     EXECUTE format('ALTER PUBLICATION freshet DROP TABLE ONLY %s', listed);
     IF problem IS NOT NULL THEN
       PERFORM freshet.mark_unpublished(listed);
-      RAISE WARNING 'Freshet has stopped caching %, so that its updates go on working: %', listed, problem;
+      PERFORM freshet.reads_stop(format('Freshet has stopped caching %s, so that its updates go on working: %s', listed, problem));
     ELSIF pg_partition_root(listed) <> listed THEN
       RAISE WARNING 'publication freshet lists no partition by itself, so % has been taken out', listed;
     END IF;
