@@ -40,6 +40,8 @@ On a shard with replicas that call returns NULL, as the release itself does, sin
 A bucket has 16 places on each shard, and a new receipt replaces the oldest. A shard whose places are full may have forgotten a release, so its tokens from before its oldest receipt are lost for that bucket.
 That takes eight visits of one bucket to one shard, or six if some columns are not cached, and a session that was idle through all of them.
 
+Keeping a receipt took 16 to 30 ms for 200 buckets, and 0.7 to 0.8 s for 32,768, in three moves each on PostgreSQL 18 and 32 shared cores at a load of over 50. A release and a take each do that once, and a release twice if some columns are not cached.
+
 ## Moves under format 5 and older
 
 Those kept no receipts. These two histories leave the same records, so no rule can report the first and spare the second:
@@ -69,4 +71,4 @@ One old history stays unreported: the bucket came back by a take that compared n
 ## Checks
 
 `TestReceiptsReportEveryWriteThatTheOwnerLacksAndNoneInAHealthyStore` plays 3,000 random histories of writes, moves, abandoned moves, restores and takes of old receipts, and compares each verdict with the rows that the owner has.
-The simulator's moves keep receipts, so its checker sees a needless `LOST` or a wait that never ends. Its restores never undo a move, so real servers show the loss itself: `test/e2e/receipts_test.go`.
+The simulator's moves keep receipts, and its checker reported a needless `LOST` when each take was given a wrong one. Its restores never undo a move, so real servers show the loss itself: `test/e2e/receipts_test.go`.
