@@ -29,12 +29,13 @@ type routes struct {
 	at    time.Time
 }
 
-const routesSQL = `SELECT buckets, format >= 6, freshet.owned_buckets()::text,
+const routesSQL = `SELECT buckets, freshet.owned_buckets()::text,
   (SELECT coalesce(json_agg(k), '[]')::text FROM (SELECT prefix, kinds, route, method, function, bounds FROM freshet.keys) k),
   (SELECT coalesce(json_agg(c ORDER BY bucket), '[]')::text FROM (SELECT bucket, epoch, owned, owned AND digest = epoch AS seized,
       CASE WHEN NOT owned OR digest & 4294967295 = epoch THEN (digest >> 32) & 4294967295 | 1 END AS rows
     FROM freshet.ownership LEFT JOIN freshet.released USING (bucket) WHERE epoch > 1) c),
-  (SELECT coalesce(json_agg(~bucket), '[]')::text FROM freshet.released WHERE bucket BETWEEN -buckets AND -1 AND digest IS NOT NULL)
+  (SELECT coalesce(json_agg(~bucket), '[]')::text FROM freshet.released WHERE bucket BETWEEN -buckets AND -1 AND digest IS NOT NULL),
+  format >= 6
 FROM freshet.shard`
 
 func noRoutes(shard int) routes {
@@ -43,7 +44,7 @@ func noRoutes(shard int) routes {
 
 func askRoutes(ctx context.Context, ask Primary, shard int) (routes, error) {
 	rs, buckets, text, claims, seized := noRoutes(shard), 0, "[]", "[]", "[]"
-	if err := ask(ctx, routesSQL, &buckets, &rs.moves.KeepsReceipts, &rs.owned, &text, &claims, &seized); err != nil {
+	if err := ask(ctx, routesSQL, &buckets, &rs.owned, &text, &claims, &seized, &rs.moves.KeepsReceipts); err != nil {
 		return rs, err
 	}
 	var tables []struct {
