@@ -44,8 +44,8 @@ interface Config {
 interface Submittable extends Config {
   submit: unknown;
   cursor?: Config;
-  handleError: (...args: unknown[]) => unknown;
-  handleReadyForQuery: (...args: unknown[]) => unknown;
+  handleError?: (...args: unknown[]) => unknown;
+  handleReadyForQuery?: (...args: unknown[]) => unknown;
 }
 
 interface Client extends EventEmitter {
@@ -124,14 +124,15 @@ class Connection {
 
   install(): void {
     const { client } = this;
-    const emit = client.emit.bind(client);
+    const [emit, receive] = [client.emit.bind(client), client.connection.emit.bind(client.connection)];
     client.query = (config, values, callback) => this.query(config, values, callback);
     client.emit = (event: string | symbol, ...args: unknown[]) => {
       // A pool fails its query when the connection does. That query has committed, so its result must get there first.
       if (event === "error") this.giveUp?.(args[0] as Error);
-      // Events would otherwise belong to the session that happened to open the connection.
-      return current.run(undefined, emit, event, ...args);
+      return emit(event, ...args);
     };
+    // All that the server's messages lead to would otherwise belong to the session that happened to open the connection.
+    client.connection.emit = (event: string | symbol, ...args: unknown[]) => current.run(undefined, receive, event, ...args);
     client.connection.prependListener("readyForQuery", ({ status }: { status: string }) => {
       this.inTransaction = status !== "I";
       if (!this.inTransaction) [this.lastWriters, this.writers] = [this.writers, new Set()];
@@ -169,7 +170,7 @@ class Connection {
   private submit(query: Submittable, values: unknown, callback: unknown): unknown {
     const statement: Statement = { config: { text: query.text ?? query.cursor?.text }, session: current.getStore(), ended: false };
     for (const name of ["handleError", "handleReadyForQuery"] as const) {
-      const handle = AsyncResource.bind(query[name].bind(query));
+      const handle = AsyncResource.bind(query[name]?.bind(query) ?? ((): unknown => undefined));
       query[name] = (...args) => {
         const writers = this.end(statement, name === "handleError" ? undefined : []);
         for (const tokens of writers ?? []) tokens.addStrictPart();

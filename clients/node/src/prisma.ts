@@ -34,7 +34,7 @@ export function watchWaking(deliver: () => void, woken: (tokens: Tokens) => void
       watches--;
     });
   });
-  current.run(undefined, deliver); // The socket's own context is that of whoever opened it.
+  deliver();
 }
 
 /** Does something out of any watch's sight. A session that only inherits the transaction's connection has no part in it. */

@@ -2,8 +2,8 @@
 // So every statement counts as a write, unless its text plainly is none. A mistake the other way only costs a token.
 
 const readingStart = /^[\s(]*(?:select|with|values|table|show|begin|start|commit|end|rollback|abort|savepoint|release|set|reset)\b/i;
-/** Words that write, a second statement, a call into some schema, and comments, which could hide a call. */
-const writingSign = /\b(?:insert|update|delete|merge|into|prepared)\b|;\s*\S|\.\s*\w+\s*\(|--|\/\*/i;
+/** Words that write, a second statement, and a call into some schema. */
+const writingSign = /\b(?:insert|update|delete|merge|into|prepared)\b|;\s*\S|\.\s*\w+\s*\(/i;
 /** The name before an opening bracket. */
 const calledName = /(?<![\w$"\u0080-\uffff])([\w$"\u0080-\uffff]+)\s*\(/g;
 
@@ -17,6 +17,8 @@ const harmless = new Set(
 
 export function mayWrite(sql: string | undefined): boolean {
   if (sql === undefined || !readingStart.test(sql) || writingSign.test(sql)) return true;
+  const comment = sql.search(/--|\/\*/);
+  if (comment >= 0 && sql.includes("(", comment)) return true; // It could stand between a function's name and its bracket.
   for (const [, name = ""] of sql.matchAll(calledName)) if (!harmless.has(name.toLowerCase())) return true;
   return false;
 }

@@ -189,3 +189,12 @@ for (const [name, [write, read]] of Object.entries(crowds)) {
 
 test("a session sees a Prisma batch that ran in no session's context", () =>
   seesItsWrite(STRICT, (id) => Promise.all([outside(() => prisma.trip.findUnique({ where: { id } }).then()), prisma.$transaction([prisma.trip.update(viaPrisma(id))])])));
+
+test("a connection's events do not belong to the session that opened it", async () => {
+  const fresh = cache.wrap(box.pool());
+  const client = await cache.session(() => fresh.connect());
+  const during = new Promise((resolve) => client.once("notice", () => resolve(cache.currentSession)));
+  await client.query("COMMIT");
+  client.release();
+  assert.equal(await during, undefined);
+});
