@@ -142,7 +142,7 @@ class Connection {
   private query(given: unknown, values: unknown, callback: unknown): unknown {
     if (typeof given !== "string" && (typeof given !== "object" || given === null)) return this.send(given, values, callback);
     const original: Config = typeof given === "string" ? { text: given } : given;
-    if ("submit" in original && typeof original.submit === "function") return this.submit(original as Submittable, values, callback);
+    if ("submit" in original && typeof original.submit === "function") return this.submit(original, values, callback);
 
     if (typeof values === "function") [values, callback] = [undefined, callback ?? values];
     callback ??= original.callback;

@@ -40,6 +40,7 @@ test("new reads avoid a frozen node", async (t) => {
   const gets = writes.mock.calls.filter((call) => String(call.arguments[0]).includes("t:"));
   assert.deepEqual(gets.map((call) => `127.0.0.1:${(call.this as net.Socket).remotePort}`), [far.addr], "they share one write, too");
   assert.equal(far.asked.length, 100);
+  assert.deepEqual([...near.sockets].map(({ destroyed }) => destroyed), [false], "that must not wait for a hang-up");
 });
 
 test("a refusal has its reason, and is asked of each node once", async (t) => {

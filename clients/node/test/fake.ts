@@ -25,7 +25,7 @@ export class FakeNode {
   lostMs = 0;
   cluster = "1";
   addr = "";
-  private readonly sockets = new Set<net.Socket>();
+  readonly sockets = new Set<net.Socket>();
 
   constructor(readonly zone: string) {}
 
