@@ -48,7 +48,10 @@ interface Submittable extends Config {
   handleReadyForQuery?: (...args: unknown[]) => unknown;
 }
 
+type Release = (discard?: Error | boolean) => void;
+
 interface Client extends EventEmitter {
+  release?: Release;
   connection: EventEmitter;
   processID: number | null;
   query: (config: unknown, values?: unknown, callback?: unknown) => unknown;
@@ -56,10 +59,10 @@ interface Client extends EventEmitter {
 
 interface Pool extends EventEmitter {
   Client: { prototype: object };
-  connect: (callback?: (error: Error | undefined, client?: Client, release?: unknown) => void) => unknown;
+  connect: (callback?: (error: Error | undefined, client?: Client, release?: Release) => void) => unknown;
 }
 
-const wrapped = new WeakSet<object>();
+const wrapped = new WeakMap<object, Connection | undefined>();
 
 export function wrap(target: object, options: WrapOptions): void {
   const isPool = "totalCount" in target && "Client" in target;
@@ -67,9 +70,8 @@ export function wrap(target: object, options: WrapOptions): void {
     throw new TypeError("freshet: wrap takes a Pool or a Client of node-postgres, and not of pg-native");
   }
   if (wrapped.has(target)) return;
-  wrapped.add(target);
   if (isPool) wrapPool(target as unknown as Pool, options);
-  else new Connection(target as unknown as Client, options).install();
+  wrapped.set(target, isPool ? undefined : new Connection(target as unknown as Client, options));
 }
 
 function wrapPool(pool: Pool, options: WrapOptions): void {
@@ -79,7 +81,13 @@ function wrapPool(pool: Pool, options: WrapOptions): void {
   pool.connect = (callback) => {
     if (!callback) return promised<Client>((done) => pool.connect(done));
     const bound = AsyncResource.bind(callback);
-    return connect((...args) => unwatched(() => bound(...args)));
+    return connect((error, client, release) => {
+      if (client && release) {
+        // A token can wait for replicas without end, and the connection's next user must not wait behind it.
+        client.release = (discard) => release(wrapped.get(client)?.isStuck ? true : discard);
+      }
+      unwatched(() => bound(error, client, client?.release ?? release));
+    });
   };
 }
 
@@ -110,6 +118,7 @@ class Connection {
   private lastWriters: Writers = new Set();
   /** Statements that are queued or running, ours included. */
   private running = 0;
+  private asking = false;
   private pooled: boolean | undefined;
   private tokenQuery = TOKEN;
   /** Ends the wait for a token, if there is one. */
@@ -120,10 +129,6 @@ class Connection {
     private readonly options: WrapOptions,
   ) {
     this.send = client.query.bind(client);
-  }
-
-  install(): void {
-    const { client } = this;
     const [emit, receive] = [client.emit.bind(client), client.connection.emit.bind(client.connection)];
     client.query = (config, values, callback) => this.query(config, values, callback);
     client.emit = (event: string | symbol, ...args: unknown[]) => {
@@ -137,6 +142,11 @@ class Connection {
       this.inTransaction = status !== "I";
       if (!this.inTransaction) [this.lastWriters, this.writers] = [this.writers, new Set()];
     });
+  }
+
+  /** Whether all that it runs is a query of ours, for which nobody waits any more. */
+  get isStuck(): boolean {
+    return this.asking && this.running === 1 && !this.giveUp;
   }
 
   private query(given: unknown, values: unknown, callback: unknown): unknown {
@@ -248,11 +258,12 @@ class Connection {
   /** Runs a query of our own, which has one value. */
   private ask(text: string, done: (outcome: string | Error) => void): void {
     if (this.inTransaction || this.running > 0) return done(new Error("the connection has gone on to other statements"));
-    const statement: Statement = { config: {}, session: undefined, ended: false };
+    let ended = false; // The driver can call back twice, as after its own timeout.
+    this.asking = true;
     this.running++;
     this.send({ text, rowMode: "array", types: asText }, undefined, ((error, result) => {
-      if (statement.ended) return;
-      statement.ended = true;
+      if (ended) return;
+      [ended, this.asking] = [true, false];
       this.running--;
       done(error ?? [result ?? []].flat().at(-1)?.rows[0]?.[0] ?? new Error(`${text} gave no value`));
     }) satisfies Callback);

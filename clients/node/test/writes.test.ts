@@ -109,6 +109,7 @@ for (const [name, fault] of Object.entries({ dies: (stream: { destroy(): void })
       box.defer(() => connection.stream.destroy());
     });
     await seesItsWrite(STRICT, async (id) => assert.equal((await failing.query(update(id))).rowCount, 1));
+    if (name === "hangs") assert.equal(failing.totalCount, 0, "the next statement must not get that connection");
     await eventually("the application is told", () => reasons.length === 1);
   });
 }
