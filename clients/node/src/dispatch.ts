@@ -61,8 +61,7 @@ export class Dispatcher {
   private parked: Call[] = [];
   private waiting = 0;
   private budget = MAX_BUDGET;
-  private sweepDue = false;
-  private timer: NodeJS.Timeout | undefined;
+  private sweeping: NodeJS.Timeout | undefined;
   private upkeep: NodeJS.Timeout | undefined;
   private closed = false;
 
@@ -105,7 +104,7 @@ export class Dispatcher {
     if (this.waiting >= MAX_WAITING) return request.failed(new FreshetError("overloaded", `${MAX_WAITING} reads are waiting`, request.key));
     this.waiting++;
     if (this.budget < MAX_BUDGET) this.budget++;
-    if (!this.sweepDue) this.sweepIn(2 * SWEEP_MS);
+    this.sweeping ??= this.sweepIn(2 * SWEEP_MS);
     this.place(new Call(request), now);
   }
 
@@ -165,9 +164,6 @@ export class Dispatcher {
   private end(call: Call): void {
     call.ended = true;
     this.waiting--;
-    if (this.waiting > 0 || !this.timer) return;
-    clearTimeout(this.timer); // A lone read would otherwise wake the process once more.
-    [this.timer, this.sweepDue] = [undefined, false];
   }
 
   private fail(call: Call, error: FreshetError): void {
@@ -183,12 +179,8 @@ export class Dispatcher {
   }
 
   /** One timer serves all calls. Node polls the sockets between a timer and an immediate, so the sweep has seen all that came before the timer. */
-  private sweepIn(delay: number): void {
-    this.sweepDue = true;
-    this.timer = setTimeout(() => {
-      this.timer = undefined;
-      setImmediate(this.sweep, performance.now());
-    }, delay);
+  private sweepIn(delay: number): NodeJS.Timeout {
+    return setTimeout(() => setImmediate(this.sweep, performance.now()), delay);
   }
 
   private readonly sweep = (polledAfter: number) => {
@@ -206,8 +198,7 @@ export class Dispatcher {
     }
     // If sweeps took much of the time, a backlog would sustain itself.
     const delay = Math.max(SWEEP_MS, Math.round(5 * (performance.now() - now)));
-    this.sweepDue = false;
-    if (this.waiting > 0) this.sweepIn(delay);
+    this.sweeping = this.waiting > 0 ? this.sweepIn(delay) : undefined;
   };
 
   private review(link: Link<Call>, attempt: Attempt<Call>, polledAfter: number, now: number): void {
