@@ -28,7 +28,11 @@ export class FreshetError extends Error {
     readonly reason: string,
     readonly key?: string,
   ) {
+    // These come in floods, from timers and sockets. A stack would say nothing, and would be most of the cost of shedding a read.
+    const { stackTraceLimit } = Error;
+    if (codes[code].retryable) Reflect.set(Error, "stackTraceLimit", 0);
     super(key ? `freshet: ${JSON.stringify(key.slice(0, 100))}: ${code}: ${reason}` : `freshet: ${code}: ${reason}`);
+    Reflect.set(Error, "stackTraceLimit", stackTraceLimit);
     ({ retryable: this.retryable, status: this.status } = codes[code]);
   }
 }

@@ -4,10 +4,9 @@
 // A token is asked for only on a connection that has no transaction and nothing queued, where a failure can harm nothing.
 // A session that cannot have one gets the strict part.
 
-import { AsyncResource } from "node:async_hooks";
 import type { EventEmitter } from "node:events";
 import { isFromPrisma, unwatched, watchWaking } from "./prisma.js";
-import { current } from "./session.js";
+import { current, inSession } from "./session.js";
 import { mayCommit, mayWrite } from "./statements.js";
 import type { Tokens } from "./tokens.js";
 
@@ -80,7 +79,7 @@ function wrapPool(pool: Pool, options: WrapOptions): void {
   // The pool calls back in the context of whoever released a connection, and its query method goes on from there.
   pool.connect = (callback) => {
     if (!callback) return promised<Client>((done) => pool.connect(done));
-    const bound = AsyncResource.bind(callback);
+    const bound = inSession(callback);
     return connect((error, client, release) => {
       if (client && release) {
         // A token can wait for replicas without end, and the connection's next user must not wait behind it.
@@ -99,6 +98,8 @@ async function promised<T>(start: (done: (error: Error | null | undefined, value
     throw error;
   }
 }
+
+const copy = (config: Config) => Object.create(Object.getPrototypeOf(config) as object | null, Object.getOwnPropertyDescriptors(config)) as Config;
 
 interface Statement {
   readonly config: Config;
@@ -158,8 +159,8 @@ class Connection {
     callback ??= original.callback;
     if (callback && typeof callback !== "function") return this.send(given, values, callback);
     // An older driver stores our callback in the object, which the application may use again. Its fields can be getters.
-    const config = Object.create(Object.getPrototypeOf(original) as object | null, Object.getOwnPropertyDescriptors(original)) as Config;
-    if (callback) return this.run(config, values, AsyncResource.bind(callback as Callback));
+    const config = typeof given === "string" ? original : copy(original);
+    if (callback) return this.run(config, values, inSession(callback as Callback));
     return promised((done) => this.run(config, values, done));
   }
 
@@ -180,7 +181,7 @@ class Connection {
   private submit(query: Submittable, values: unknown, callback: unknown): unknown {
     const statement: Statement = { config: { text: query.text ?? query.cursor?.text }, session: current.getStore(), ended: false };
     for (const name of ["handleError", "handleReadyForQuery"] as const) {
-      const handle = AsyncResource.bind(query[name]?.bind(query) ?? ((): unknown => undefined));
+      const handle = inSession(query[name]?.bind(query) ?? ((): unknown => undefined));
       query[name] = (...args) => {
         const writers = this.end(statement, name === "handleError" ? undefined : []);
         for (const tokens of writers ?? []) tokens.addStrictPart();
