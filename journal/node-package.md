@@ -1,0 +1,87 @@
+# The Node.js package
+
+## The problem
+
+An independent tester (a model) followed the manual's recipe under Prisma. A plain `prisma.trip.update()` missed its own write in 296 of 300 tries, since it sends no `COMMIT` to hook.
+Stock cluster clients also take [seconds](stock-clients.md) to leave a lost node.
+
+All numbers here are from Node 20.20, on 32 cores that other work kept at a load of 50 to 130. Compare only within a row.
+
+## Which protocol
+
+| Option | Verdict |
+|---|---|
+| RESP through ioredis | Not built. Replies come in order, so a miss looks like a frozen node for up to 1 s, and no hedge can be quick. RESP also has no types and no clock. |
+| The binary protocol, with placement worked out in the client | Not built. Each language would copy xxhash, the groups and the vote between topologies, and follow each change to them. |
+| Each node sends the whole table of holders | Not built. With 32 nodes that is about 100 kB for each connection at each change. |
+| **Each node says which slots it holds itself** | 128 bytes and the addresses. Nodes that disagree need no vote, since each speaks only for itself. |
+
+Tokens stay opaque for the same reason: a node shortens them. The package builds only the strict part, and uses it for all that does not fit.
+
+## What a read costs
+
+`bench/main.ts cpu`: microseconds of the process's CPU for a read, with parsing. Rows have 400 bytes, and a few keys are far busier than the rest.
+Each cell is the median of five rounds in turn, with their range. The rival is ioredis 6.2 with Valkey 9.1. Its automatic pipelining cost more in every row.
+
+| Callers | Freshet | ioredis | Ratio | In a session | ioredis then | Ratio |
+|---|---|---|---|---|---|---|
+| 256 | 7.9 (7.6 to 9.5) | 10.9 (9.8 to 12.9) | 0.72 | 9.8 (9.7 to 10.3) | 13.1 (12.7 to 13.8) | 0.75 |
+| 16 | 9.5 (9.3 to 9.6) | 14.2 (12.8 to 14.9) | 0.67 | 9.5 (9.0 to 10.2) | 13.9 (11.8 to 14.9) | 0.68 |
+| 1 | 18.1 (16.5 to 19.3) | 22.6 (21.1 to 25.3) | 0.80 | 18.8 (17.1 to 20.5) | 24.5 (23.0 to 25.5) | 0.77 |
+| 1, pausing 5 ms | 360 (257 to 422) | 327 (307 to 638) | 1.10 | 288 (246 to 409) | 238 (223 to 314) | 1.21 |
+
+An earlier run gave 0.68 to 0.96 for the first three rows, and 0.88 and 1.20 for the last. So the target of 1.2 is met under load, and a nearly idle process sits at it, within the noise.
+Such a process pays mostly for waking up. The bench flatters Freshet a little: its pings go on during ioredis's rounds, and once a session has run, Node 20's hooks slow ioredis's promises too.
+
+| Change | Gain by itself |
+|---|---|
+| Stopping the sweep's timer when no read waits (e20274b7, dropped) | 293 to 284 µs at 5 ms apart, and 536 to 505 at 20 ms, but 19.3 to 20.1 with no pause. That is within the noise. |
+| No stack in a retryable error | 200,000 reads in one tick were shed in 3.1 s, and not 7.9. Nearly all still fail, since making them takes longer than their deadline. |
+| `AsyncLocalStorage.run` in place of `AsyncResource.bind`, and no copy of a plain string's query | A wrapped `SELECT` in a session cost 251 µs against 93 unwrapped, and now 129 against 88. |
+
+## What a lost node costs
+
+`bench/main.ts faults`: `lost_s` at 5,000 reads a second, when the node of the client's own zone is struck, of three. One run each, and no read failed.
+
+| Copies | No fault | Frozen | Killed | Cut off from all but clients | Restarted |
+|---|---|---|---|---|---|
+| all | 0.001 | 0.024 | 0.033 | 0.042 | 0.011 |
+| 2 | 0.049 | 0.058 | 0.009 | 0.019 | 0.025 |
+
+The Go client also spreads its load and paces itself. The package does neither, so a few processes can load the groups unevenly.
+
+## Which statements need a token
+
+PostgreSQL does not tell a client whether a statement wrote.
+
+| Option | Verdict |
+|---|---|
+| Go by the command's tag | Misses `SELECT put(...)` and a `WITH` that writes. |
+| A token after every statement | An upsert took 4.4 ms, and 12.8 with its token. Every `SELECT` would pay that. |
+| The strict part after every `SELECT` | Most sessions would always read strictly, and go to the origin whenever a stream lags. |
+| **A token unless the text plainly only reads** | It misses only a view or an operator that writes. |
+
+A failed query aborts an open transaction, so the token is asked for only on an idle connection with nothing queued. The pool fails its query when the connection dies,
+which turned a token's failure into the committed statement's. So the result is delivered just before that event.
+
+## Prisma's batching
+
+Prisma 7.10 runs all `$transaction([...])` calls of one tick in the context of the first caller. Reads that share a packet resume in one tick, so that is common.
+
+| Option | Verdict |
+|---|---|
+| Trust the statement's context | Of ten sessions that start together, only the first gets tokens. |
+| Give every open session each token | Not built. Under a late stream, every read of a busy process would go to the origin. |
+| A second wrapper, for Prisma's client | Not built. Whoever forgot it would get stale reads in silence. |
+| **Give the token to each session that the result wakes** | V8's promise hook is on only until the promise jobs have run out. It works on Node 20 and 24. |
+
+Two guesses were wrong. The first was that only a `COMMIT` needs this, but a batch of one has no transaction. The second was that nobody else runs in that moment.
+The socket's context is that of whoever opened it, and the pool hands the connection to its next user at once. Both gave tokens to sessions that had only read.
+What remains is harmless: the tick's first caller gets the others' tokens, and so does a session that waits for a writer's promise.
+
+Drizzle 0.45 needs nothing. With the stream 1 s late, its update, `returning` and transaction each missed 0 of 100 own writes, and 100 of 100 unwrapped.
+
+## Left out
+
+The Go middleware notes each reported loss in the token, so that overlapping requests do not bring it back. The package passes those notes on, but makes and applies none, since that needs a token's insides.
+So a caller whose requests overlap can hear of one loss several times.
