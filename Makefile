@@ -32,7 +32,7 @@ postgres: binary
 CORES := $(shell nproc 2>/dev/null || echo 2)
 # Many tests have servers of their own. These limits leave some cores idle, since a stalled server fails its test.
 PACKAGES_AT_ONCE ?= $(shell echo $$(($(CORES) < 10 ? 2 : $(CORES) / 5)))
-TESTS_AT_ONCE ?= $(PACKAGES_AT_ONCE)
+TESTS_AT_ONCE ?= $(shell echo $$(($(CORES) < 6 ? 2 : $(CORES) / $(if $(RACE),4,3))))
 # An end-to-end test runs up to a dozen processes, which under the race detector use about one core.
 CLUSTERS_AT_ONCE ?= $(shell echo $$(($(CORES) < 4 ? 2 : $(CORES) * $(if $(RACE),2,3) / 4)))
 JOBS_AT_ONCE ?= $(shell echo $$(($(CORES) < 16 ? 1 : $(CORES) / 4)))
@@ -82,7 +82,7 @@ test-servers: postgres
 # The slowest packages come first.
 test-packages: postgres
 	$(GO_TEST) -p $(PACKAGES_AT_ONCE) -parallel $(TESTS_AT_ONCE) -skip '$(TIMED)' $(TESTFLAGS) \
-		$$($(GO) list . ./internal/postgres/setup ./internal/cluster ./internal/lab/sandbox ./... | grep -Ev '/(lab/sim|lab/bench|test/e2e)$$')
+		$$($(GO) list ./internal/cluster ./internal/postgres/setup ./internal/postgres/stream ./rollout ./... | grep -Ev '/(lab/sim|lab/bench|test/e2e)$$')
 	$(GO) test -C test/audit $(TESTFLAGS) ./...
 
 test-e2e: postgres
@@ -150,9 +150,9 @@ demo: postgres
 	@scripts/demo bin/freshet
 
 lint:
-	for module in $(MODULES); do \
-		(cd $$module && $(GO) mod tidy -diff && $(GO) vet ./... && $(GOLANGCI_LINT) run) || exit; \
-	done
+	failed=0; for module in $(MODULES); do \
+		(cd $$module && $(GO) mod tidy -diff && $(GO) vet ./... && $(GOLANGCI_LINT) run) || failed=1; \
+	done; exit $$failed
 	$(GO) vet -tags freshet_flaws ./...
 	GOOS=windows $(GO) build .
 	GOOS=darwin $(GO) build -o /dev/null ./cmd/freshet

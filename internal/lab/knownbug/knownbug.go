@@ -2,7 +2,6 @@
 package knownbug
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -67,16 +66,9 @@ func Assumed(t testing.TB, id ID, broken error) {
 	end(t, id, broken)
 }
 
-var errMissed = errors.New("the trigger missed its moment")
-
-// ByChance wraps the outcome of a trigger that depends on timing. Its test passes if the bug does not show.
-func ByChance(broken error) error { return cmp.Or(broken, errMissed) }
-
 func end(t testing.TB, id ID, broken error) {
 	t.Helper()
 	switch {
-	case errors.Is(broken, errMissed):
-		t.Logf("known bug %s did not show this time", id)
 	case broken == nil:
 		t.Errorf("known bug %s did not show; if it is fixed, make this an ordinary test", id)
 	case os.Getenv("FRESHET_KNOWN_BUGS") == "fail":
