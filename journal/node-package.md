@@ -70,7 +70,7 @@ Prisma 7.10 runs all `$transaction([...])` calls of one tick in the context of t
 
 | Option | Verdict |
 |---|---|
-| Trust the statement's context | Of ten sessions that start together, only the first gets tokens. |
+| Trust the statement's context | It fails the test in which ten writing sessions start in one tick. |
 | Give every open session each token | Not built. Under a late stream, every read of a busy process would go to the origin. |
 | A second wrapper, for Prisma's client | Not built. Whoever forgot it would get stale reads in silence. |
 | **Give the token to each session that the result wakes** | V8's promise hook is on only until the promise jobs have run out. It works on Node 20 and 24. |
