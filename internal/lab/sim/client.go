@@ -295,6 +295,9 @@ func (w *World) judge(q *request, answer cache.Answer) {
 		w.judgeValue(q, answer)
 	case cache.Lost:
 		w.counts.Lost++
+		if !slices.ContainsFunc(w.store.Shards, (*pgmodel.Shard).MayHaveLostWrites) {
+			w.counts.NeedlessAlarms++
+		}
 		w.checker.Lost(q.Read, w.placesGivenUp(q.token, answer.Token))
 		return
 	case cache.Elsewhere:

@@ -96,6 +96,8 @@ type Counts struct {
 	Hits, UsualHits, Waited, Refused, Redirected, Lost, Writes, Faults, RecordReads int
 	// LookupHits are among Hits, and TooLong counts the lists that were refused for their length.
 	LookupHits, TooLong int
+	// NeedlessAlarms are those among Lost that came when no shard had lost any log.
+	NeedlessAlarms int
 }
 
 // World is one cluster, its store and its clients.
