@@ -109,6 +109,9 @@ func (k *Keeper) Surveyed(now clock.Instant, id StreamID, found origin.Landmark)
 	k.stream.Surveyed(now, id, found)
 }
 
+// LookedBack takes the outcome of LookBack.
+func (k *Keeper) LookedBack(result origin.LookbackResult) { k.feed.LookedBack(result) }
+
 // Filled takes the result of a lease.
 func (k *Keeper) Filled(now clock.Instant, id origin.LeaseID, fill origin.Fill) {
 	k.guard.Filled(now, id, fill)

@@ -89,7 +89,9 @@ func (s *script) ForceRecord(int)                       { s.forcedAt = s.now }
 
 // A scout or a survey never starts by itself.
 func (s *script) Survey(StreamID, int, origin.SurveyRequest) {}
-func (s *script) CloseScout()                                {}
+
+func (s *script) LookBack(int, origin.Lookback, wal.History, wal.LSN) {}
+func (s *script) CloseScout()                                         {}
 func (s *script) OpenScout(_ ScoutID, member int, _ origin.ScoutRequest) {
 	s.scouted = append(s.scouted, member)
 }

@@ -75,6 +75,30 @@ const surveyTimeout = 2 * time.Second
 
 // Survey implements keeper.Effects.
 func (r *runner) Survey(id keeper.StreamID, member int, request origin.SurveyRequest) {
+	r.readLog(member, func(ctx context.Context, target postgres.Target) {
+		stamp, err := scout.Survey(ctx, target, request)
+		if err != nil {
+			r.logger.Debug("cannot read a landmark of the WAL", "error", err)
+		}
+		r.do(func(now clock.Instant) {
+			r.keeper.Surveyed(now, id, origin.Landmark{Through: request.Through, Stamp: stamp})
+		})
+	})
+}
+
+// LookBack implements keeper.Effects.
+func (r *runner) LookBack(member int, request origin.Lookback, history wal.History, segment wal.LSN) {
+	r.readLog(member, func(ctx context.Context, target postgres.Target) {
+		result, err := scout.LookBack(ctx, target, request, history, segment)
+		if err != nil {
+			r.logger.Info("cannot check in the WAL that the primary has the log which the nodes knew", "error", err)
+		}
+		r.do(func(clock.Instant) { r.keeper.LookedBack(result) })
+	})
+}
+
+// readLog has a worker read a member's physical log, once the node's spare sender there is free.
+func (r *runner) readLog(member int, read func(context.Context, postgres.Target)) {
 	r.queries[postgres.Survey]++
 	target := r.target(member)
 	target.Probed = r.probed[member]
@@ -86,12 +110,6 @@ func (r *runner) Survey(id keeper.StreamID, member int, request origin.SurveyReq
 		defer spare.Release(1)
 		ctx, cancel := context.WithTimeout(r.ctx, surveyTimeout)
 		defer cancel()
-		stamp, err := scout.Survey(ctx, target, request)
-		if err != nil {
-			r.logger.Debug("cannot read a landmark of the WAL", "error", err)
-		}
-		r.do(func(now clock.Instant) {
-			r.keeper.Surveyed(now, id, origin.Landmark{Through: request.Through, Stamp: stamp})
-		})
+		read(ctx, target)
 	})
 }

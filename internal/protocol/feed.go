@@ -56,6 +56,8 @@ type Poll struct {
 	Alone Alone
 	// Noted tells which of the primary's notes the node has.
 	Noted origin.NoteStamp
+	// Lookback, if set, asks for a Report.LookedBack.
+	Lookback *Lookback `codec:"ignorable"`
 }
 
 // Opinion is how a node finds the shard's other keeper, beside the one that it polls.

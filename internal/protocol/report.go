@@ -48,6 +48,8 @@ type LogIdentity struct {
 	Lineage *Lineage
 	// Overrun, unless zero, is past a fork of the history, and a quorum of that timeline had it.
 	Overrun wal.Position
+	// LookedBack is attached for as long as the node repeats the question.
+	LookedBack *LookedBack `codec:"ignorable"`
 }
 
 // VerifiedRun says that one run of a replica has been verified to hold the incarnation's log so far. It is zero for any other member.

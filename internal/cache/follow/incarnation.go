@@ -325,6 +325,7 @@ func (s *Shard) retrace(before protocol.Incarnation) {
 		g.Follow(now)
 	}
 	changed = g.Heed(now.Notes, now.Heritage) || changed
+	s.lookBackAtNewRun()
 	if g.Advance(fresh.Progress{Held: now.Held, Seen: now.Seen, Unquorate: now.Unquorate, Durable: s.mostDurable, Heritage: now.Heritage, Twin: now.Twin, NextXID: now.NextXID, Idle: s.idle.Idle}); changed {
 		s.publish()
 	}
@@ -361,5 +362,8 @@ func (s *Shard) startOver(now clock.Instant, report *protocol.Report) {
 	s.noteNewRun(now, false)
 	s.rewind(now, report.History, 0)
 	s.setIncarnation(now, theirs)
+	if theirs.Booted == s.lookback.last.booted {
+		s.beginLookbackRun()
+	}
 	s.incarnation.Lost = true // a keeper that finds out later brings no news
 }

@@ -70,6 +70,7 @@ func lastStamp(commits []origin.Commit, through wal.LSN) origin.Stamp {
 // noteLandmarks takes those of a joined stream's piece.
 func (s *Shard) noteLandmarks(feed *protocol.Feed) {
 	s.landmark, s.lastCommit = s.landmark.Later(feed.Landmark), s.lastCommit.Later(feed.Last)
+	s.gatherLandmark()
 	if len(feed.Commits) > 0 {
 		s.stamps = s.stamps[:0]
 		s.addStamp(lastStamp(feed.Commits, feed.To))

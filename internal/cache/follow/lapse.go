@@ -36,6 +36,9 @@ func (l *lapse) underWay() bool { return l.at != 0 }
 // since a replica may connect before any keeper does.
 const lapseTime = time.Second
 
+// silenceTime is more than passes between two words of a primary that some keeper still reaches.
+const silenceTime = lapseTime / 2
+
 // streamSeen is what a keeper last said of its stream.
 type streamSeen struct {
 	began clock.Instant
@@ -64,6 +67,9 @@ func (ks *Keepers) noteLapse(now clock.Instant, k *Link, report *protocol.Report
 	s, connection := ks.shard, report.Incarnation.Connection
 	reconnected := connection != 0 && connection != k.stream.connection
 	unheard := now.Sub(max(s.incarnation.Seen, s.historyAt)) > lapseTime
+	if reconnected && s.isCurrentRun(report) && now.Sub(s.incarnation.Seen) > silenceTime {
+		s.lookBackInRun()
+	}
 	switch {
 	case s.next.Applied == 0:
 	case reconnected || unheard:

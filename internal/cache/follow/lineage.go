@@ -28,7 +28,10 @@ type telling struct {
 // lineageFor returns what to tell a keeper of the primary's earlier runs, or nil if it has lately been told.
 func (s *Shard) lineageFor(now clock.Instant, k *Link) *protocol.Lineage {
 	booted, rollbacks := s.incarnation.Booted, s.incarnation.Rollbacks
-	if booted == 0 || k.registered && k.told.booted == booted && k.told.rollbacks == rollbacks && now.Sub(k.told.at) < retellAge || flaw.On(flaw.Hearsay) {
+	told := k.registered && k.told.booted == booted && k.told.rollbacks == rollbacks && now.Sub(k.told.at) < retellAge
+	// Other nodes must not hear that the last run was watched before they hear what its log showed.
+	unverified := s.lookback.last.booted != booted
+	if booted == 0 || told || unverified || flaw.On(flaw.Hearsay) {
 		return nil
 	}
 	k.told = telling{now, booted, rollbacks}

@@ -13,6 +13,7 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 	}
 	k.pulse.measure(now, report.Polled)
 	ks.noteDisputes(now, k, report)
+	question := ks.shard.lookback.asked
 	ks.noteLapse(now, k, report)
 	*k = Link{
 		ID: k.ID, Heard: k.Heard, follow: k.follow, pulse: k.pulse, told: k.told, stream: k.stream, scoutAskedAt: k.scoutAskedAt, dispute: k.dispute,
@@ -30,7 +31,8 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 		ks.notePrimary(report)
 		finding = ks.judge(k, report)
 	}
-	if finding == protocol.OtherLog && ks.shard.isCurrentRun(report) {
+	lacksLandmark := ks.shard.takeLookback(now, report) || finding == protocol.OtherLog
+	if lacksLandmark && ks.shard.isCurrentRun(report) {
 		ks.shard.countRollback(now, report)
 		onLog = false
 	}
@@ -45,6 +47,9 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 	}
 	ks.adoptDrops(now, report.Drops)
 	ks.chooseKeepers(now)
+	if ks.shard.lookback.asked != question {
+		ks.poll(now) // Reads wait for the answer, and other nodes for what follows from it.
+	}
 	if unanimous < ks.dialAskedAt && unanimous < ks.shard.next.Lineage.Unanimous {
 		ks.readers.GuardsChanged(now) // for the fills that waited for a dial
 	}

@@ -47,6 +47,7 @@ type Shard struct {
 	reach    wal.LSN
 	// lastCommit is the feed's. With no stamp, it says only that none has come since that position.
 	lastCommit origin.Landmark
+	lookback   lookback
 	idle       idleness
 	// stamps are those of the last commit with changes for this node, and of some that have come since.
 	stamps []origin.Stamp

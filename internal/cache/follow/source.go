@@ -84,6 +84,7 @@ func (ks *Keepers) chooseSource(now clock.Instant) {
 		if s := ks.shard; s.next.Applied == freshest.head {
 			// The first feed may yet come from the other keeper, which may have none.
 			s.landmark, s.restart = freshest.stream.landmark, freshest.stream.restart
+			s.gatherLandmark()
 		}
 		ks.trustOnly(freshest)
 		ks.followKeeper(now, freshest)

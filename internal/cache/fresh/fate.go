@@ -35,6 +35,8 @@ func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 	}
 	f, end := v.infer(part, arrived)
 	switch g := &v.Lineage; {
+	case f != alien && g.awaitsLookback(part):
+		return doubtful, end
 	case !v.disowns(part) && g.mayPrecedeRollback(part):
 		return lostIf(v.confirmed(arrived)), 0
 	case !part.Exact || part.Incarnation == g.Current || v.disowns(part):

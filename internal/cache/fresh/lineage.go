@@ -21,9 +21,10 @@ type Lineage struct {
 	history wal.History
 	// Current is the last of the runs, or zero if the history's primary has not been heard from. Its Start is start,
 	// and what changes with every report is in progress.
-	Current  token.Incarnation
-	start    wal.Seam
-	progress Progress
+	Current    token.Incarnation
+	start      wal.Seam
+	progress   Progress
+	unverified unverified
 	// notes are the current run's, if its set-up keeps any.
 	notes []origin.Note
 	// tableRestored is as in origin.Ownership.

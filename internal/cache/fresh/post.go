@@ -134,7 +134,8 @@ func (v *View) surviving(i int) board.Run {
 	r := &g.runs[i]
 	end, onHistory := v.History.End(r.History.Timeline)
 	ofThisLog := onHistory && r.History.System == v.History.System && !g.upgraded(r)
-	if !ofThisLog || !g.isCurrent(i) && g.hasNamesake(i) {
+	awaited := g.unverified.ofCurrent || (g.unverified.ofEarlier && r.name != g.Current)
+	if !ofThisLog || awaited || (!g.isCurrent(i) && g.hasNamesake(i)) {
 		return board.Run{Name: r.name, Timeline: r.History.Timeline, Since: wal.Never}
 	}
 	sure := r.suspected.Min(wal.SeamAt(min(end, r.shared)))

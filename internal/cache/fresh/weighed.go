@@ -23,7 +23,7 @@ var weighed = map[reflect.Type]weighing{
 	reflect.TypeFor[Layout](): {
 		"Slots Shards Facts Routes references contacts seizures carriage BypassTables confinement definitions",
 		"Generation Tables otherKeys overlapping Contested Owners Doubted badges aliens removed recorded RecordedSince awaited"},
-	reflect.TypeFor[Lineage]():      {"runs history Current progress Unanimous notes tableRestored marks", "start astray astrayFrom astrayOn badges recalled replaced segmentBytes Conferred"},
+	reflect.TypeFor[Lineage]():      {"runs history Current progress Unanimous notes tableRestored marks unverified", "start astray astrayFrom astrayOn badges recalled replaced segmentBytes Conferred"},
 	reflect.TypeFor[Progress]():     {"Held Seen", "Unquorate Durable Heritage Twin Idle NextXID Changed recalled watching"},
 	reflect.TypeFor[run]():          {"Run name shared suspected since floor unnoted disinherited", "member hearsay"},
 	reflect.TypeFor[protocol.Run](): {"History Wrote Kept UpgradedTo Changed Watched RolledBack", "Booted Start Held Safe Heritage Twin Idle Restored Recovery Interlude InterludeAfter NextXID Clean"},

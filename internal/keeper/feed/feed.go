@@ -30,6 +30,8 @@ type Feed struct {
 	stream *stream.Reader
 	log    *stream.Log
 	nodes  *Nodes
+	// lookingBack says that the log is being read for some node.
+	lookingBack bool
 }
 
 // Describe returns the parts of a report that are not about the log.
@@ -44,6 +46,7 @@ func New(alarm *clock.Alarm, ledger *proof.Ledger, prober *prober.Prober, stream
 func (f *Feed) Step(now clock.Instant, describe Describe) {
 	f.nodes.followers, f.nodes.waiting = 0, 0
 	defer func() { f.nodes.shared = piece{} }()
+	f.stepLookbacks()
 	for _, n := range f.nodes.list {
 		n.reportDue = n.reportDue || f.dialed(n)
 		for feed := f.nextFeed(now, n); feed != nil || n.reportDue; feed = f.nextFeed(now, n) {

@@ -29,6 +29,8 @@ func (f *feeding) Send(_ placement.NodeID, m protocol.Message) {
 	}
 }
 
+func (f *feeding) LookBack(int, origin.Lookback, wal.History, wal.LSN) {}
+
 func newFeeding() *feeding {
 	f, spec := &feeding{now: clock.Instant(time.Hour)}, config.Shard{Members: []config.Member{{Name: "m"}}}
 	alarm, ledger, nodes := new(clock.Alarm), proof.NewLedger(spec), NewNodes(0, f)

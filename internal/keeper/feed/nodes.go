@@ -20,6 +20,7 @@ const forgetAge = 5 * time.Second
 
 // Effects is how nodes are reached. No method may block or call the keeper.
 type Effects interface {
+	LookingBack
 	Send(to placement.NodeID, message protocol.Message)
 }
 
@@ -79,7 +80,8 @@ type Node struct {
 	// scoutFrom is the last that it asked for, until that is answered.
 	scoutFrom wal.LSN
 	// gap is set while it asks for a feed from before the log.
-	gap stream.Gap
+	gap      stream.Gap
+	lookback lookback
 
 	// Since needSince its reads have waited for the feed to reach need, or for a proof as new as
 	// that. provenAt is the last proof that it was told of.

@@ -43,6 +43,7 @@ func (f *Feed) Polled(now clock.Instant, n *Node, poll *protocol.Poll) {
 	f.nodes.passOn(poll.Drops)
 	f.hearLineage(n, poll.Lineage)
 	f.noteGap(n, poll)
+	n.noteLookback(poll.Lookback)
 	f.stream.HeardWritersEnded(poll.WritersEnded, poll.Facts)
 	f.prober.Beware(poll.Astray)
 	f.ledger.Durability.HearAlone(now, poll.Alone)

@@ -52,6 +52,9 @@ func (l *Ledger) Incarnation() protocol.Incarnation {
 	return incarnation
 }
 
+// Leader is the member that last answered as the incarnation.
+func (c *Continuity) Leader() int { return c.leader }
+
 // leadsBeside reports whether a member leads the history beside the incarnation, and so may have been promoted at the same position.
 func (l *Ledger) leadsBeside(i int) bool {
 	m := &l.members[i]

@@ -8,6 +8,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // OpenScout implements keeper.Effects. The delay of decoding spares a scout, but some are slow
@@ -78,5 +79,18 @@ func (r *runner) Survey(id keeper.StreamID, member int, request origin.SurveyReq
 			found.Stamp = m.Survey(request)
 		}
 		r.handle(func(now clock.Instant) { r.keeper.Surveyed(now, id, found) })
+	})
+}
+
+// LookBack implements keeper.Effects.
+func (r *runner) LookBack(member int, request origin.Lookback, history wal.History, _ wal.LSN) {
+	w, m := r.world, r.probers[member].member
+	w.After(20*ms, func() {
+		var result origin.LookbackResult
+		if !w.setup.NoScouts && !w.isCut(path{from: r.node, member: m}) {
+			result = m.LookBack(request, history)
+		}
+		w.logf("%s looks back on %s for %+v, and finds %+v", r.node.id, m.Name, request, result)
+		r.handle(func(clock.Instant) { r.keeper.LookedBack(result) })
 	})
 }

@@ -27,6 +27,7 @@ const (
 	shutdownCheckpoint = 0x00
 	onlineCheckpoint   = 0x10
 	logSwitch          = 0x40
+	endOfRecovery      = 0x90
 
 	commit         = 0x00
 	abort          = 0x20

@@ -156,7 +156,7 @@ func (m *Member) Start() {
 		if m.clean {
 			m.resumed = m.log[len(m.log)-2].End
 		}
-		m.append(&Record{})
+		m.append(&Record{interrupts: !m.clean})
 		return
 	}
 	m.replayed = max(1, m.replayed-m.loop.IntN(20))
@@ -232,7 +232,7 @@ func (m *Member) promote() {
 		s.twinned = append(s.twinned, next.Timeline)
 	}
 	s.promoted = append(s.promoted, *next)
-	m.append(&Record{history: next})
+	m.append(&Record{history: next, interrupts: true})
 }
 
 // connected reports whether it has a connection to its upstream, which a pause does not end.

@@ -95,4 +95,19 @@ func (m *Member) Survey(request origin.SurveyRequest) origin.Stamp {
 	return m.log[0].stamp()
 }
 
+// LookBack answers as package scout would.
+func (m *Member) LookBack(request origin.Lookback, history wal.History) origin.LookbackResult {
+	switch stamp := m.Survey(origin.SurveyRequest{Through: request.Landmark.Through, History: history}); {
+	case stamp == 0:
+		return origin.LookbackResult{Outcome: origin.LogUnread}
+	case stamp != request.Landmark.Stamp:
+		return origin.LookbackResult{Outcome: origin.LandmarkMissing}
+	}
+	result := origin.LookbackResult{Outcome: origin.LandmarkFound}
+	if i := slices.IndexFunc(m.log, func(r *Record) bool { return r.interrupts && request.After < r.End && r.End < request.Through }); i > 0 {
+		result.Interrupted = m.log[i-1].End
+	}
+	return result
+}
+
 func (r *Record) stamp() origin.Stamp { return origin.StampOf(r.End, uint64(r.flushed)) }
