@@ -46,6 +46,8 @@ type Run struct {
 	Clean bool `json:",omitempty"`
 	// Its machine was rolled back with its memory, so before RolledBack its name stands for two logs. That is zero if no node knows of any.
 	RolledBack wal.LSN `json:",omitempty"`
+	// Rollbacks is as in Incarnation. It gives the run a new name for its readers.
+	Rollbacks Count `codec:"ignorable" json:",omitempty"`
 	// Watched says that some node was in touch with the keepers from its last answer until the next run's first.
 	Watched bool `json:",omitempty"`
 }
@@ -91,8 +93,8 @@ func (r *Run) Learn(other *Run) bool {
 	if other.Watched && !r.Watched || other.Clean && !r.Clean {
 		r.Watched, r.Clean, further = r.Watched || other.Watched, r.Clean || other.Clean, true
 	}
-	if other.RolledBack > r.RolledBack {
-		r.RolledBack, further = other.RolledBack, true
+	if other.RolledBack > r.RolledBack || other.Rollbacks > r.Rollbacks {
+		r.RolledBack, r.Rollbacks, further = max(r.RolledBack, other.RolledBack), max(r.Rollbacks, other.Rollbacks), true
 	}
 	r.Twin, r.Restored = max(twin, other.Twin), restored.Join(other.Restored)
 	if r.Recovery = cmp.Or(r.Recovery, other.Recovery); held < other.Held {

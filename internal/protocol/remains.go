@@ -68,9 +68,10 @@ func (r *Remains) Outdates(other *Remains) bool {
 // SaysAsMuch reports whether two accounts differ at most in how far the current run has got, which changes with every write.
 func (r *Remains) SaysAsMuch(other *Remains) bool {
 	sameRun := func(a, b Run) bool {
-		sameCuts := a.Start == b.Start && a.Wrote == b.Wrote && a.Kept == b.Kept && a.UpgradedTo == b.UpgradedTo && (a.Twin == 0) == (b.Twin == 0) && a.Restored == b.Restored && a.RolledBack == b.RolledBack
+		sameCuts := a.Start == b.Start && a.Wrote == b.Wrote && a.Kept == b.Kept && a.UpgradedTo == b.UpgradedTo && (a.Twin == 0) == (b.Twin == 0) && a.Restored == b.Restored
+		sameRollbacks := a.RolledBack == b.RolledBack && a.Rollbacks == b.Rollbacks
 		sameQuorum := a.Safe == b.Safe || a.History.Equal(r.History) && max(a.Safe, b.Safe) != wal.Never
-		return a.Is(&b) && sameCuts && sameQuorum && a.Heritage == b.Heritage && a.Recovery == b.Recovery && a.HasWritten() == b.HasWritten() && (a.Held == b.Held && a.Watched == b.Watched || a.Booted == r.Booted)
+		return a.Is(&b) && sameCuts && sameRollbacks && sameQuorum && a.Heritage == b.Heritage && a.Recovery == b.Recovery && a.HasWritten() == b.HasWritten() && (a.Held == b.Held && a.Watched == b.Watched || a.Booted == r.Booted)
 	}
 	sameBuckets := r.Epoch == other.Epoch && r.Emptied == other.Emptied && r.Handed == other.Handed && slices.Equal(r.Abandoned, other.Abandoned)
 	sameNotes := origin.StampOfNotes(r.Notes) == origin.StampOfNotes(other.Notes) && r.TableRestored == other.TableRestored

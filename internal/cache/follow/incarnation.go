@@ -319,8 +319,10 @@ func (s *Shard) continues(other protocol.Incarnation) bool {
 // position is still on the shard's log. It is given the one that the node had before.
 func (s *Shard) retrace(before protocol.Incarnation) {
 	g, now := &s.next.Lineage, s.incarnation
-	changed := now.Booted != 0 && (g.Current == 0 || now.Booted != before.Booted || now.Lost != before.Lost || now.Doubted != before.Doubted ||
-		now.Start(s.next.History) != before.Start(s.next.History) || !slices.Equal(now.Astray, before.Astray))
+	anotherRun := g.Current == 0 || now.Booted != before.Booted
+	otherLosses := now.Lost != before.Lost || now.Doubted != before.Doubted || now.Rollbacks > g.Rollbacks()
+	otherLog := now.Start(s.next.History) != before.Start(s.next.History) || !slices.Equal(now.Astray, before.Astray)
+	changed := now.Booted != 0 && (anotherRun || otherLosses || otherLog)
 	if changed {
 		g.Follow(now)
 	}

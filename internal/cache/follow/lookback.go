@@ -40,6 +40,8 @@ type lastRun struct {
 	resumed, seen wal.LSN
 	// watched says that the node was in touch when it gave way.
 	watched bool
+	// followsAnother says that it is not the first that the node has known.
+	followsAnother bool
 }
 
 // landmarks keeps the latest, and ever fewer of the older ones. A failover or a restore may end the log before any of them.
@@ -182,7 +184,9 @@ func (s *Shard) judgeLastRun(result origin.LookbackResult) {
 func (s *Shard) beginLookbackRun() {
 	current, history := &s.incarnation, s.next.History
 	s.endLookback()
-	s.lookback.last = lastRun{booted: current.Booted, history: history, resumed: current.Start(history).Resumed, seen: current.Held}
+	last := &s.lookback.last
+	followsAnother := last.followsAnother || (last.booted != 0 && last.booted != current.Booted)
+	*last = lastRun{booted: current.Booted, history: history, resumed: current.Start(history).Resumed, seen: current.Held, followsAnother: followsAnother}
 	s.lookback.landmarks = landmarks{}
 }
 

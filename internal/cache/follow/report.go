@@ -33,7 +33,7 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 	}
 	lacksLandmark := ks.shard.takeLookback(now, report) || finding == protocol.OtherLog
 	if lacksLandmark && ks.shard.isCurrentRun(report) {
-		ks.shard.countRollback(now, report)
+		ks.shard.rollBack(now, report)
 		onLog = false
 	}
 	if ks.shard.next.Applied == 0 {

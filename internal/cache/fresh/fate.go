@@ -29,15 +29,18 @@ const (
 // judge returns the fate of a part that a read brought, and where what is left of its log ends.
 //
 // A part is lost only on news that is later than the read. Until then the store may have gone back to the part's log.
-func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
+func (v *View) judge(brought *token.Part, arrived clock.Instant) (fate, wal.LSN) {
+	g := &v.Lineage
+	plain, mayPrecedeRollback := g.inRunsName(brought)
+	part := &plain
 	if end, onHistory := v.History.End(part.Position.Timeline); flaw.On(flaw.Incarnation) && onHistory && part.Position.LSN <= end {
 		return familiar, end
 	}
 	f, end := v.infer(part, arrived)
-	switch g := &v.Lineage; {
+	switch {
 	case f != alien && g.awaitsLookback(part):
 		return doubtful, end
-	case !v.disowns(part) && g.mayPrecedeRollback(part):
+	case mayPrecedeRollback && !v.disowns(part):
 		return lostIf(v.confirmed(arrived)), 0
 	case !part.Exact || part.Incarnation == g.Current || v.disowns(part):
 	case f >= doubtful && v.hasRecordOf(part):

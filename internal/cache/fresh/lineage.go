@@ -301,7 +301,7 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 	}
 	g.edit()
 	g.segmentBytes, g.progress.Changed = next.Segment, 0
-	current := run{Run: protocol.Run{Booted: next.Booted, History: g.history, Start: next.Start(g.history), Wrote: whole, Kept: whole, Clean: next.Recovered == 0},
+	current := run{Run: protocol.Run{Booted: next.Booted, History: g.history, Start: next.Start(g.history), Wrote: whole, Kept: whole, Clean: next.Recovered == 0, Rollbacks: next.Rollbacks},
 		name: token.IncarnationOf(next.Booted), member: next.Member}
 	if old := g.replaced; old != nil && g.upgrades(old, next) {
 		for i := range g.runs {
@@ -316,6 +316,7 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 			current.Start, current.Twin, current.Restored, current.Recovery = current.Start.Min(r.Start), r.Twin, r.Restored, r.Recovery
 			current.Changed, current.Clean, current.RolledBack = r.Changed, current.Clean || r.Clean, r.RolledBack
 			current.Interlude, current.InterludeAfter = r.Interlude, r.InterludeAfter
+			current.Rollbacks = max(current.Rollbacks, r.Rollbacks)
 		}
 		return r.Is(&current.Run)
 	})
@@ -391,12 +392,16 @@ func (v *View) place(part *token.Part, at wal.Position) {
 	g := &v.Lineage
 	part.Position, part.Incarnation, part.Exact, part.Database = at, g.Current, false, 0
 	for i := len(g.runs) - 1; i >= 0; i-- {
-		if r := &g.runs[i]; r.History.Timeline == at.Timeline && r.History.System == v.History.System && at.LSN <= r.shared && r.floor != wal.Never && !r.seam(false).Min(r.suspected).Lacks(at.LSN) {
-			part.Incarnation, part.Position.LSN = r.name, max(at.LSN, r.since, r.floor)
+		r := &g.runs[i]
+		ofThisLog := r.History.Timeline == at.Timeline && r.History.System == v.History.System && r.floor != wal.Never
+		if ofThisLog && at.LSN <= r.shared && !r.seam(false).Min(r.suspected).Lacks(at.LSN) {
+			part.Position.LSN = max(at.LSN, r.since, r.floor)
+			part.Incarnation = r.nameAt(part.Position.LSN)
 			return
 		}
 	}
 	if part.Incarnation != 0 {
 		part.Position = wal.Position{Timeline: v.History.Timeline, LSN: max(at.LSN, g.floor())}
+		part.Incarnation = g.runs[len(g.runs)-1].nameAt(part.Position.LSN)
 	}
 }

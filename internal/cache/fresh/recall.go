@@ -54,7 +54,7 @@ func (g *Lineage) Recall(badge keyspace.Badge, current protocol.Incarnation, sin
 	then := lineageOf(account)
 	heritage := then.progress.Heritage
 	if shorter {
-		g.RollBack(then.progress.Held)
+		g.RollBack(then.progress.Held, then.Rollbacks()+1)
 	}
 	if account.Booted == current.Booted && account.History.Equal(g.history) {
 		g.progress.recalled = max(g.progress.recalled, min(account.Unquorate, then.progress.Held))
@@ -71,6 +71,7 @@ func (g *Lineage) Recall(badge keyspace.Badge, current protocol.Incarnation, sin
 		g.NoteMark(mark)
 	}
 	g.NoteRolledBack(then.RolledBack())
+	g.countRollbacks(then.Rollbacks())
 	if account.Badge == badge && account.History.System == g.history.System && heritage != 0 && !heritage.SameTable(current.Heritage) {
 		g.RestoreSince(contentsOf(account.Notes), protocol.Restored{Heritage: current.Heritage, At: since})
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
@@ -44,6 +45,43 @@ var lookbacks = []history{
 			w.failOver(shard, true, 0, second)
 		})
 	}}},
+	{rule: flaw.Lookback, breaks: ownWrites, Scenario: Scenario{"machines are rolled back and pass the tokens", onlyReaders, (*World).hideARollback}},
+	{rule: flaw.Rollback, breaks: ownWrites, Scenario: Scenario{"machines are rolled back twice", onlyReaders, func(w *World) {
+		w.hideARollback()
+		w.hideARollback()
+	}}},
+}
+
+// hideARollback rolls the shard's machines back with their memory, while the nodes reach none. Their log passes the sessions' tokens.
+func (w *World) hideARollback() {
+	shard := w.store.Shards[0]
+	w.writeUnrecorded(w.Between(100*ms, 2*second))
+	rollBack := shard.SnapshotMachines()
+	w.readPastTheRecords()
+	w.cutFromMembers(w.nodes, shard.Members, w.Between(second, 3*second))
+	w.pass(100 * ms)
+	rollBack()
+	for range 1000 {
+		shard.Primary.WriteElsewhere()
+	}
+	w.pass(virtual.Pick(w.Loop, 900*ms, 4*second))
+	w.resumeSessions()
+	w.writeUnrecorded(4 * second)
+}
+
+// writeUnrecorded has a writer with no session change rows for a while.
+func (w *World) writeUnrecorded(d time.Duration) {
+	for range d / (50 * ms) {
+		w.store.Shards[0].Primary.Write([]*pgmodel.Key{virtual.Pick(w.Loop, w.store.Keys...)}, func(pgmodel.Receipt) { w.counts.Writes++ })
+		w.pass(50 * ms)
+	}
+}
+
+// onlyReaders is for rollbacks, after which a writer gets LOST even for what has survived.
+func onlyReaders(l *virtual.Loop) Setup {
+	setup := busy(virtual.Pick(l, everyKind...))(l)
+	setup.Writes = 0
+	return setup
 }
 
 func TestLookbacks(t *testing.T) {

@@ -30,6 +30,7 @@ const (
 	Ownership    Flaw = "ownership"    // a shard's changes apply to keys that it does not own
 	Epoch        Flaw = "epoch"        // a token's epoch is ignored
 	Incarnation  Flaw = "incarnation"  // a token's incarnation is ignored
+	Rollback     Flaw = "rollback"     // readers keep a run's name after its machine was rolled back
 	Undone       Flaw = "undone"       // under a quorum, a failover is taken to be final
 	Excuse       Flaw = "excuse"       // every fork is taken for a failover under a quorum
 	Accounts     Flaw = "accounts"     // nodes ignore what etcd has of earlier runs of a primary
