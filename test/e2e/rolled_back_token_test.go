@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/lab/knownbug"
 )
@@ -29,14 +30,40 @@ func TestAWriteThatARollbackWithMemoryDiscardedIsReported(t *testing.T) {
 		c.tokenOf(s.Primary(), 2, 1)
 		if !seen {
 			c.start(1)
-			knownbug.Expect(t, "rolled-back-token", c.untold(c.resume(loser), "trips:1"))
+			knownbug.Assumed(t, "rolled-back-token", c.untold(c.resume(loser), "trips:1"))
 		}
 		c.follows("trips:2", tripRow(2, 1))
 		c.isToldOnce(loser, "trips:1", tripRow(1, 0))
 
 		for range 2 {
-			s.exec("SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()")
+			s.exec(switchFile)
 		}
 		c.reads(c.resume(c.tokenOf(s.Primary(), 3, 1)).Get, "trips:3", tripRow(3, 1))
 	})
+}
+
+// The node has known the run for only a moment, and first sees it again once the new log is the longer.
+func TestAReadThatARollbackWithMemoryDiscardedIsReportedOnce(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	s := c.shards[0]
+	s.pinStart()
+	c.start(1)
+	for rev := 1; rev < 5; rev += 2 {
+		c.nodes[0].Pause()
+		restore := s.setAside()
+		c.nodes[0].Resume()
+		loser := c.readersToken("trips:1", 1, rev)
+		c.awaitNewerProof()
+
+		c.nodes[0].Pause()
+		restore()
+		s.exec(padding + "; DROP TABLE padding")
+		time.Sleep(bound) // No machine is back at once.
+		c.nodes[0].Resume()
+		c.isToldOnce(loser, "trips:1", tripRow(1, rev-1))
+
+		reader := c.readersToken("trips:1", 1, rev+1)
+		c.reads(c.resume(reader).Get, "trips:1", tripRow(1, rev+1))
+	}
 }

@@ -43,11 +43,32 @@ func (v *View) reportsWrite(booted origin.ServerTime, lsn wal.LSN) error {
 	return nil
 }
 
-// The node runs throughout, and cannot reach the copy until that has crashed.
-func TestACopyThatPassesATokenOutOfReachAndCrashesIsReported(t *testing.T) {
-	v := viewAfter(writes(1, 100, 500), watches, writes(2, 1000, 1100),
-		heeds(origin.Note{Booted: 1, Began: 100}, origin.Note{Booted: 2, Began: 1000, Recovered: true}))
-	knownbug.Expect(t, "K4", v.reportsWrite(1, 400))
+func TestWhatTheLogShowsOfACrashOverrulesWhetherANodeWatchedIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		watching bool
+		answer   func(*Lineage)
+		// want is for writes at 160, 400 and 600.
+		want [3]fate
+	}{
+		"the landmark is missing": {true, (*Lineage).KeepOnlyRecorded, [3]fate{familiar, lost, lost}},
+		"a copy began after it":   {true, func(g *Lineage) { g.Retrace(1, 400, 500) }, [3]fate{familiar, familiar, lost}},
+		"the log is unbroken":     {false, func(g *Lineage) { g.Retrace(1, 400, wal.Never) }, [3]fate{familiar, familiar, familiar}},
+	} {
+		v := viewAfter(writes(1, 100, 500), func(v *View) { v.Lineage.Watch(c.watching) }, writes(2, 1000, 1100),
+			heeds(origin.Note{Booted: 1, Began: 100, Reach: 200}, origin.Note{Booted: 2, Began: 1000, Recovered: true}))
+		fates := func() [3]fate {
+			return [3]fate{v.fateOfWrite(1, 1, 160), v.fateOfWrite(1, 1, 400), v.fateOfWrite(1, 1, 600)}
+		}
+		v.Lineage.DoubtEarlier(1, 100)
+		if got := fates(); got != [3]fate{familiar, doubtful, doubtful} {
+			t.Errorf("%s: fates %d before the answer", name, got)
+		}
+		c.answer(&v.Lineage)
+		v.Lineage.EndDoubt()
+		if got := fates(); got != c.want {
+			t.Errorf("%s: fates %d, want %d", name, got, c.want)
+		}
+	}
 }
 
 func TestARecordIsNoProofAfterWhatMayHaveBeenAResetOfTheLog(t *testing.T) {
