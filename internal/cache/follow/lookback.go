@@ -165,7 +165,7 @@ const unseenAtRemoval = wal.SmallestSegment
 // end, but only if the new one takes up the log near there.
 func (s *Shard) judgeLastRun(result origin.LookbackResult) {
 	l, g := &s.lookback, &s.next.Lineage
-	unseen := s.incarnation.Segment + startBytes // A stop may switch files.
+	unseen := g.SwitchBytes()
 	if result.Outcome == origin.LogRemoved {
 		unseen = unseenAtRemoval
 	}

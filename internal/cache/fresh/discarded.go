@@ -17,8 +17,8 @@ import (
 // stopBytes is ample for what an idle server logs between its last probe and the end of its shutdown.
 const stopBytes wal.LSN = 4096
 
-// switchBytes is ample if the shutdown also switches segments.
-func (g *Lineage) switchBytes() wal.LSN { return g.segment() + stopBytes }
+// SwitchBytes is ample if the shutdown also switches segments.
+func (g *Lineage) SwitchBytes() wal.LSN { return g.segment() + stopBytes }
 
 // cutShort reports whether a later run discarded some of the run's log.
 func (r *run) cutShort() bool { return r.Wrote.Lacks(r.Held) }
@@ -110,7 +110,7 @@ func (g *Lineage) carriesOn(last, old *run, at wal.LSN, repeatedly bool) bool {
 	if discards := at+stopBytes < last.Held; discards && (repeatedly || at >= old.Held) {
 		return false
 	}
-	inReach := at <= last.Held+g.switchBytes()
+	inReach := at <= last.Held+g.SwitchBytes()
 	// With archiving a shutdown switches segments, so that any two logs end at the same byte.
 	if at <= last.Held+stopBytes || inReach && at%g.segment() <= stopBytes {
 		return true
@@ -153,7 +153,7 @@ func (g *Lineage) returned(next *run) wal.Seam {
 		leftAlike := g.runs[len(g.runs)-1].History.Shared(old.History) == left
 		answers := again && (i == known || !leftAlike && old.discardedAt(old.History, left))
 		ownServer := next.member != "" && next.member == old.member && next.member != last.member && next.History.Equal(last.History)
-		restarted := ownServer && next.History.Equal(old.History) && old.Held <= at && at <= old.Held+g.switchBytes()
+		restarted := ownServer && next.History.Equal(old.History) && old.Held <= at && at <= old.Held+g.SwitchBytes()
 		if old.cutShort() && (answers || restarted) {
 			branch = branch.Min(old.Wrote)
 		}

@@ -32,7 +32,7 @@ func (g *Lineage) twinBranch(next *run) wal.Seam {
 	for i := range g.runs {
 		r := &g.runs[i]
 		fork, at := r.History.Began(), min(next.Start.Replayed, next.History.Shared(r.History))
-		twinReaches := r.Twin != 0 && fork < at && at <= r.Twin+g.switchBytes()
+		twinReaches := r.Twin != 0 && fork < at && at <= r.Twin+g.SwitchBytes()
 		last := predecessor(g.runs, next.History)
 		// Once a run has left the twins' timeline, those that follow it have its log.
 		settled := last.History.Shared(r.History) == at
@@ -49,6 +49,6 @@ func (g *Lineage) twinBranch(next *run) wal.Seam {
 func (g *Lineage) mayHaveLostToTwin(r *run) bool {
 	fork := r.History.Began()
 	return fork != 0 && r.Start.Replayed == fork && slices.ContainsFunc(g.runs, func(twin run) bool {
-		return twin.Booted != r.Booted && twin.History.Equal(r.History) && twin.Start.Replayed == fork && r.shared <= twin.Held+g.switchBytes()
+		return twin.Booted != r.Booted && twin.History.Equal(r.History) && twin.Start.Replayed == fork && r.shared <= twin.Held+g.SwitchBytes()
 	})
 }
