@@ -34,6 +34,10 @@ func TestAWriteThatARollbackWithMemoryDiscardedIsReported(t *testing.T) {
 		}
 		c.follows("trips:2", tripRow(2, 1))
 		c.isToldOnce(loser, "trips:1", tripRow(1, 0))
+		t.Run("and a new write is not", func(t *testing.T) {
+			_, err := c.answer(c.resume(c.tokenOf(s.Primary(), 4, 1)).Get, "trips:4")
+			knownbug.Expect(t, "rolled-back-token", err)
+		})
 
 		for range 2 {
 			s.exec(switchFile)

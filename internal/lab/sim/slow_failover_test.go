@@ -38,10 +38,10 @@ func TestASlowFailoverEndsWhileAnotherShardIsDown(t *testing.T) {
 }
 
 // failoverWithout has some of a quorum's keepers die just after its primary. Other nodes run throughout.
-func failoverWithout(keepers int) Scenario {
+func failoverWithout(keepers int, noScouts bool) Scenario {
 	return Scenario{"a failover without keepers", func(l *virtual.Loop) Setup {
 		setup := writing(pgmodel.Quorum)(l)
-		setup.Nodes = 4
+		setup.Nodes, setup.NoScouts = 4, noScouts
 		return setup
 	}, func(w *World) {
 		shard := w.store.Shards[0]
@@ -59,6 +59,10 @@ func failoverWithout(keepers int) Scenario {
 
 func TestAQuorumsFailoverGivesNoAlarmThoughBothKeepersDie(t *testing.T) {
 	t.Parallel()
-	keepsPromises(t, failoverWithout(1), 10)
-	expectBroken(t, "U602", failoverWithout(2), falseLoss)
+	keepsPromises(t, failoverWithout(1, false), 10)
+	keepsPromises(t, failoverWithout(2, false), 10)
+	t.Run("without scouts", func(t *testing.T) {
+		keepsPromises(t, failoverWithout(1, true), 10)
+		expectBroken(t, "U602", failoverWithout(2, true), falseLoss)
+	})
 }
