@@ -216,6 +216,8 @@ type Link struct {
 	// poll asked, a node that is slow to take a piece would be sent the same keys again and again.
 	scoutAskedAt clock.Instant
 	twoPrimaries bool
+	// looksBack says that its last report was of the run that a Lookback asks about, and had no answer yet.
+	looksBack bool
 
 	// source is nil unless the keeper can feed on this node's history, from base to head.
 	source       *protocol.Source

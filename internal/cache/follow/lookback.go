@@ -2,6 +2,7 @@ package follow
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
@@ -130,7 +131,8 @@ const lookbackPatience = 2500 * time.Millisecond
 
 // takeLookback takes a report's answer, if it has one, and reports whether the current run has lost a landmark.
 // The wait counts only while keepers report, since a node that was paused or cut off has yet to ask them.
-func (s *Shard) takeLookback(now clock.Instant, report *protocol.Report) (rolledBack bool) {
+func (ks *Keepers) takeLookback(now clock.Instant, k *Link, report *protocol.Report) (rolledBack bool) {
+	s := ks.shard
 	l := &s.lookback
 	if l.asked == nil {
 		return false
@@ -140,9 +142,13 @@ func (s *Shard) takeLookback(now clock.Instant, report *protocol.Report) (rolled
 	}
 	l.heardAt = now
 	result := origin.LookbackResult{Outcome: origin.LogUnread}
-	if answer := report.LookedBack; answer != nil && answer.Number == l.asked.Number {
-		result = answer.LookbackResult
-	} else if l.waited < lookbackPatience {
+	answered := report.LookedBack != nil && report.LookedBack.Number == l.asked.Number
+	if answered {
+		result = report.LookedBack.LookbackResult
+	}
+	k.looksBack = !answered && s.isCurrentRun(report)
+	otherMayRead := slices.ContainsFunc(ks.links, func(other *Link) bool { return other.looksBack && !other.pulse.silent })
+	if result.Outcome == origin.LogUnread && (!answered || otherMayRead) && l.waited < lookbackPatience {
 		return false
 	}
 	switch {

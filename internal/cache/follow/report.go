@@ -31,7 +31,7 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 		ks.notePrimary(report)
 		finding = ks.judge(k, report)
 	}
-	lacksLandmark := ks.shard.takeLookback(now, report) || finding == protocol.OtherLog
+	lacksLandmark := ks.takeLookback(now, k, report) || finding == protocol.OtherLog
 	if lacksLandmark && ks.shard.isCurrentRun(report) {
 		ks.shard.rollBack(now, report)
 		onLog = false

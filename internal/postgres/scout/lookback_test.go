@@ -16,7 +16,7 @@ func TestALookBackFindsTheLandmarkAndTheFirstStartOrStopAfterIt(t *testing.T) {
 	segment := wal.LSN(pgtest.Value[int64](t, primary, "SELECT pg_size_bytes(current_setting('wal_segment_size'))"))
 	target := shard.Target(primary)
 	mark := func() origin.Landmark {
-		shard.Exec("UPDATE trips SET id = id; SELECT pg_current_xact_id()")
+		shard.Exec("SELECT pg_logical_emit_message(true, '', '')")
 		through := shard.Flushed()
 		stamp, err := Survey(t.Context(), target, origin.SurveyRequest{Through: through, History: history, Segment: segment})
 		shardtest.Must(t, err)
