@@ -44,6 +44,8 @@ type Run struct {
 	Changed wal.LSN `json:",omitempty"`
 	// Clean says that it began after a clean stop, so that Start is where the checkpoint of that begins.
 	Clean bool `json:",omitempty"`
+	// Interrupted is where a look-back found the record of its stop, or of a later run's start, or zero.
+	Interrupted wal.LSN `codec:"ignorable" json:",omitempty"`
 	// Its machine was rolled back with its memory, so before RolledBack its name stands for two logs. That is zero if no node knows of any.
 	RolledBack wal.LSN `json:",omitempty"`
 	// Rollbacks is as in Incarnation. It gives the run a new name for its readers.
@@ -96,6 +98,7 @@ func (r *Run) Learn(other *Run) bool {
 	if other.RolledBack > r.RolledBack || other.Rollbacks > r.Rollbacks {
 		r.RolledBack, r.Rollbacks, further = max(r.RolledBack, other.RolledBack), max(r.Rollbacks, other.Rollbacks), true
 	}
+	r.Interrupted = cmp.Or(r.Interrupted, other.Interrupted)
 	r.Twin, r.Restored = max(twin, other.Twin), restored.Join(other.Restored)
 	if r.Recovery = cmp.Or(r.Recovery, other.Recovery); held < other.Held {
 		r.Recovery, r.NextXID = cmp.Or(other.Recovery, r.Recovery), other.NextXID

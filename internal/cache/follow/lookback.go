@@ -176,10 +176,8 @@ func (s *Shard) judgeLastRun(result origin.LookbackResult) {
 		unseen = unseenAtRemoval
 	}
 	switch {
-	case result.Outcome == origin.LandmarkFound && result.Interrupted != 0:
-		g.Retrace(l.last.booted, l.asked.Landmark.Through, result.Interrupted)
 	case result.Outcome == origin.LandmarkFound:
-		g.Retrace(l.last.booted, l.asked.Landmark.Through, wal.Never)
+		g.Retrace(l.last.booted, l.asked.Landmark.Through, result.Interrupted)
 	case result.Outcome == origin.LandmarkMissing, l.last.watched && l.asked.Through > l.last.seen+unseen:
 		g.KeepOnlyRecorded()
 	}

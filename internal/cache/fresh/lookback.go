@@ -46,12 +46,16 @@ func (g *Lineage) KeepOnlyRecorded() {
 	g.editEarlier(func(r *run) { r.cut(wal.SeamAt(g.unverified.recorded), false) })
 }
 
-// Retrace notes that the log has a landmark, and has what an earlier run wrote from there to an end. That may be Never.
-func (g *Lineage) Retrace(booted origin.ServerTime, landmark, end wal.LSN) {
+// Retrace notes that the log has a landmark, and has what an earlier run wrote from there on. Interrupted is as in origin.LookbackResult.
+func (g *Lineage) Retrace(booted origin.ServerTime, landmark, interrupted wal.LSN) {
 	g.editEarlier(func(r *run) {
-		if r.Booted == booted {
-			r.cut(wal.SeamAt(end), false)
-			r.Watched = r.Watched || landmark > r.Start.Resumed
+		if r.Booted != booted {
+			return
+		}
+		r.Watched = r.Watched || landmark > r.Start.Resumed
+		if interrupted != 0 {
+			r.Interrupted = interrupted
+			r.cut(wal.SeamAt(interrupted), false)
 		}
 	})
 }

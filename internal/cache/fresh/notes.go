@@ -200,9 +200,9 @@ func (r *run) seam(writer bool) wal.Seam {
 // endsShutdown reports whether a position is the end of a run's last checkpoint, or a replica's bound within it. Replicas replay that, and the next run counts from its start.
 func (g *Lineage) endsShutdown(r *run, lsn wal.LSN) bool {
 	at := r.Wrote.Replayed
-	return (lsn == at+1 || origin.LastWhole(lsn) == wal.CheckpointEnd(at, g.segment())) && slices.ContainsFunc(g.runs, func(next run) bool {
-		return next.Clean && next.Start.Replayed == at && next.History.Equal(r.History)
-	})
+	endsCheckpoint := lsn == at+1 || origin.LastWhole(lsn) == wal.CheckpointEnd(at, g.segment())
+	restartsThere := func(next run) bool { return next.Clean && next.Start.Replayed == at && next.History.Equal(r.History) }
+	return endsCheckpoint && (r.Interrupted == at || slices.ContainsFunc(g.runs, restartsThere))
 }
 
 // noteBytes is less log than a note, a write and a shutdown take.

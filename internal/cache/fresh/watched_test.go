@@ -52,7 +52,7 @@ func TestWhatTheLogShowsOfACrashOverrulesWhetherANodeWatchedIt(t *testing.T) {
 	}{
 		"the landmark is missing": {true, (*Lineage).KeepOnlyRecorded, [3]fate{familiar, lost, lost}},
 		"a copy began after it":   {true, func(g *Lineage) { g.Retrace(1, 400, 500) }, [3]fate{familiar, familiar, lost}},
-		"the log is unbroken":     {false, func(g *Lineage) { g.Retrace(1, 400, wal.Never) }, [3]fate{familiar, familiar, familiar}},
+		"the log is unbroken":     {false, func(g *Lineage) { g.Retrace(1, 400, 0) }, [3]fate{familiar, familiar, familiar}},
 	} {
 		v := viewAfter(writes(1, 100, 500), func(v *View) { v.Lineage.Watch(c.watching) }, writes(2, 1000, 1100),
 			heeds(origin.Note{Booted: 1, Began: 100, Reach: 200}, origin.Note{Booted: 2, Began: 1000, Recovered: true}))
