@@ -93,6 +93,28 @@ func TestAResetOfTheLogIsReportedThoughNoNodeSawTheNextRun(t *testing.T) {
 	})
 }
 
+// The recovery removes the file with which the reset began. By default it only renames that for later use.
+func TestAResetOfTheLogIsReportedThoughTheNextRunLeftItsFileAndCrashed(t *testing.T) {
+	variants(t, map[string]string{"recycled": "on", "deleted": "off"}, func(t *testing.T, recycle string) {
+		c := prepare(t, keepsNoLog)
+		s := c.shards[0]
+		s.exec("ALTER SYSTEM SET wal_recycle = " + recycle)
+		loser := c.tokenOf(s.Primary(), 1, 1)
+		s.exec("CHECKPOINT") // It stands for one that saved the write's record and not its row.
+		s.Primary().Kill()
+		check(t, s.Primary().ResetLog(t.Context()))
+		check(t, s.Primary().Start(t.Context()))
+		s.exec(switchFile)
+		s.exec("SELECT pg_logical_emit_message(true, '', '')")
+		s.crash()
+		c.start(1)
+		if recycle == "off" {
+			knownbug.Assumed(t, "H502", c.untold(c.resume(loser), "trips:1"))
+		}
+		c.isToldOnce(loser, "trips:1", tripRow(1, 1))
+	})
+}
+
 func (s *shard) crash() {
 	s.t.Helper()
 	s.Primary().Kill()
@@ -100,22 +122,28 @@ func (s *shard) crash() {
 }
 
 func TestACrashInANewSegmentAndARestartThatNoNodeSawLoseNothing(t *testing.T) {
-	variants(t, map[string]int{"in the next": 1, "in a later one": 3}, func(t *testing.T, switches int) {
+	type history struct {
+		switches int
+		recycle  string
+	}
+	variants(t, map[string]history{"in the next": {1, "off"}, "past recycled ones": {3, "on"}, "past deleted ones": {3, "off"}}, func(t *testing.T, h history) {
 		c := prepare(t, solo)
 		s := c.shards[0]
 		survivor := c.tokenOf(s.Primary(), 1, 1)
+		s.exec("ALTER SYSTEM SET wal_recycle = " + h.recycle)
 		s.set(s.Primary(), "wal_keep_size", "0")
-		for range switches {
-			s.exec("SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()")
+		for range h.switches {
+			s.exec(switchFile)
 		}
 		s.crash()
 		s.restart(s.Primary())
 		c.start(1)
 		_, err := c.answer(c.resume(survivor).Get, "trips:1")
-		if switches == 1 || !errors.Is(err, freshet.ErrWriteLost) {
+		deleted := h.switches > 1 && h.recycle == "off"
+		if !deleted || !errors.Is(err, freshet.ErrWriteLost) {
 			check(t, err)
 		}
-		if switches > 1 {
+		if deleted {
 			knownbug.Expect(t, "H501", err)
 		}
 	})

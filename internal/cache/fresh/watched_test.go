@@ -83,7 +83,7 @@ func TestARecordIsNoProofAfterWhatMayHaveBeenAResetOfTheLog(t *testing.T) {
 		t.Error("a log that goes on in the same segment counts as reset")
 	}
 	t.Run("and a second crash, with no file to show it", func(t *testing.T) {
-		knownbug.Expect(t, "H502", after(origin.Note{Booted: 2, Began: nextSegment, Recovered: true}).reportsWrite(1, 401))
+		knownbug.Assumed(t, "H502", after(origin.Note{Booted: 2, Began: nextSegment, Recovered: true}).reportsWrite(1, 401))
 	})
 }
 

@@ -1,5 +1,5 @@
 -- pg_resetwal can leave a run's record on the disk without the rows. If no node sees the next run, only the log tells that from a crash:
--- a reset begins a segment with a record that has none before it. Recovery keeps that segment until the log has left it.
+-- a reset begins a segment with a record that has none before it. That segment's file shows it until it is deleted or overwritten.
 
 -- When four kinds of statistics were last reset, in the order that pg_stat_reset_shared takes them.
 CREATE OR REPLACE FUNCTION freshet.statistics_resets() RETURNS timestamptz[] LANGUAGE sql
@@ -7,12 +7,15 @@ CREATE OR REPLACE FUNCTION freshet.statistics_resets() RETURNS timestamptz[] LAN
 
 CREATE OR REPLACE FUNCTION freshet.recovery_id(reset timestamptz) RETURNS bigint LANGUAGE sql STABLE RETURN 1 + (extract(epoch FROM reset) * 1000000)::bigint % 1048573;
 
--- Whether a file of the log begins so, or NULL if it is not that of a segment. Its header has 40 bytes.
-CREATE OR REPLACE FUNCTION freshet.begins_anew(file text, start bigint) RETURNS boolean
+-- The position at which a file of the log begins, and whether it begins so. It has no row if the file has no record. The header has 40 bytes.
+-- The file's name would not do: a checkpoint renames an old file for later use, and its contents last until the log gets there.
+DROP FUNCTION IF EXISTS freshet.begins_anew;
+CREATE OR REPLACE FUNCTION freshet.log_file_head(file text) RETURNS TABLE (start numeric, anew boolean)
 LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-  SELECT substr(head, 17, 4) || substr(head, 49, 8) = decode(repeat('00', 12), 'hex')
+  SELECT (SELECT sum(get_byte(head, 8 + n) * 256::numeric ^ n) FROM generate_series(0, 7) n),
+    substr(head, 17, 4) || substr(head, 49, 8) = decode(repeat('00', 12), 'hex')
   FROM pg_read_binary_file('pg_wal/' || file, 0, 56, true) head
-  WHERE substr(head, 41, 4) <> int4send(0) AND substr(head, 9, 8) = (SELECT string_agg(substr(int8send(start), 9 - n, 1), '' ORDER BY n) FROM generate_series(1, 8) n)
+  WHERE length(head) = 56 AND substr(head, 41, 4) <> int4send(0)
 $$;
 
 -- The origin.Link from one note to the next, which this run is about to make.
@@ -35,10 +38,9 @@ BEGIN
   BEGIN
     suspect := pg_last_wal_replay_lsn() IS NULL AND own >> 1 & 0xFFFFF <> 0 AND pg_stat_get_bgwriter_stat_reset_time() - pg_postmaster_start_time() BETWEEN '0' AND '1 min'
       AND (SELECT redo_lsn = checkpoint_lsn AND (redo_lsn - '0/0') % segment <= 40 FROM pg_control_checkpoint());
-    SELECT bool_or(first), count(DISTINCT number) FILTER (WHERE NOT first) INTO anew, seen
-    FROM (SELECT name, ('x' || substr(name, 9, 8))::bit(32)::bigint * (4294967296 / segment) + ('x' || right(name, 8))::bit(32)::bigint AS number
-        FROM pg_ls_waldir() WHERE name ~ '^[0-9A-F]{24}$' OFFSET 0) files,
-      LATERAL (SELECT freshet.begins_anew(name, number * segment) WHERE number BETWEEN reached + 1 AND began / segment OFFSET 0) head(first);
+    SELECT bool_or(head.anew), count(DISTINCT head.start) FILTER (WHERE NOT head.anew) INTO anew, seen
+    FROM (SELECT name FROM pg_ls_waldir() WHERE name ~ '^[0-9A-F]{24}$' OFFSET 0) files, freshet.log_file_head(name) head
+    WHERE div(head.start, segment) BETWEEN reached + 1 AND began / segment;
   EXCEPTION WHEN insufficient_privilege OR undefined_file THEN
     NULL;
   END;
