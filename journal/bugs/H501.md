@@ -20,4 +20,4 @@ Where they are gone or may not be read, the server shows all that a reset does, 
 None.
 
 ## Test
-`TestARestartThatFindsNoStatisticsLosesNothing` and `TestACrashInANewSegmentAndARestartThatNoNodeSawLoseNothing` fail without the fixes. The latter is expected to once a segment is gone.
+`TestARestartThatFindsNoStatisticsLosesNothing` and `TestACrashInANewSegmentAndARestartThatNoNodeSawLoseNothing` fail without the fixes. The latter is expected to once a segment is deleted or overwritten.

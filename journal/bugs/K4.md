@@ -1,4 +1,24 @@
-# K4: A lost write can get no LOST (partly open)
+# K4: A lost write can get no LOST (an assumption where the log cannot be read)
+
+[A look-back](../look-back.md) at the physical log has closed the last open history: a copy passes a token out of the nodes' reach, and crashes or is promoted.
+`TestACopyThatPassesATokenOutOfReachAndCrashesIsReported` and `TestACopyFromAfterTheLastKnownCommitIsReportedToAWriterWithNoRecord` got the older row on real servers without it.
+
+## What is assumed
+
+Nodes run throughout. They last see run A at 500, and a session has read a commit at 400, past A's last record.
+
+| Nothing is lost | The read is lost |
+| --- | --- |
+| A writes on to 600, and crashes. | A copy of A from 100 takes its place out of their reach, writes only uncached tables up to 600, and crashes. |
+
+B recovers to 600 in both, with the same notes, and a later write may have put the row's old value back. Only the log differs.
+If scouts are not allowed, or B's recovery has removed the file with 400, nodes see the same. To say `LOST` would be to say it after every such crash.
+So they keep the token if B began no more than a file past 500, or 1 MB if the file is gone. That includes a copy which ends short of 500, but past the token.
+With scouts, and a `wal_keep_size` of a few files, that leaves only a node that has no landmark from before B's start.
+
+The variant "without scouts, if it ends near" of the first test breaks this assumption.
+
+## Before the look-back
 
 The notes of [D208](D208.md) and [recorded tokens](../recorded-tokens.md) have since closed most of this. The last history was a copy from the middle of a run that is restored, writes only uncached tables past the token, and crashes, all unseen.
 `TestARestoreFromTheMiddleOfARunAndACrashThatNoNodeSawAreReported` was expected to fail, and passes.
@@ -15,8 +35,7 @@ The files' times of change would show some snapshots, but `chown` sets them too,
 An upgrade leaves no sign of a recovery just before it. A tester (a model) got an older row so, from a restarted node with no etcd. The last run before an upgrade is now kept only to its record, if no node remembers it.
 That gives such tokens a needless `LOST` after a clean upgrade, so that check of `TestACleanUpgradeLosesNoWrite` is now an expected failure. `TestARestoreAndAnUpgradeAreReportedByANewNode` fails without it.
 
-Still open for snapshots and promotions: nodes run throughout, and cannot reach the copy until it has crashed. They see a primary fall silent, and return recovered with more log. So they do after every crash under load, which must give no `LOST`.
-`TestACopyThatPassesATokenOutOfReachAndCrashesIsReported` is expected to fail. A scout could look for the last known commit in the WAL. That was not tried.
+That left snapshots and promotions: nodes run throughout, and cannot reach the copy until it has crashed. They see a primary fall silent, and return recovered with more log. So they do after every crash under load, which must give no `LOST`.
 
 The rest of this page is from before both.
 

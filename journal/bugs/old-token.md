@@ -10,7 +10,7 @@ A session keeps a recorded token while its primary restarts and writes 15 more t
 Its run's note has left the ring, and the run has left the nodes' list. A restore to before that run, and as many restarts, would leave the same.
 
 ## What was tried
-No change. A longer ring only moves the limit, and each place takes six sequences.
+No change. [A longer ring only moves the limit](../restart-promise.md), and each place takes six sequences.
 
 ## Test
 `TestATokenThatIsOlderThanTheNotesOutlastsRestarts` is expected to fail.

@@ -1,0 +1,63 @@
+# Looking back at the log
+
+## The problem
+
+A token with no record, such as a read's, was kept after a crash or a promotion if some node had *watched* it: had heard its keepers throughout. That is no evidence.
+A copy from the middle of the run can pass the token where no keeper reaches it, and then crash ([K4](bugs/K4.md)). A machine that is [rolled back with its memory](bugs/rolled-back-token.md) does not even change its run's name.
+
+The aim: a token gets `LOST` if the shard's log lacks its place, or if that is in doubt. But a restart, a watched crash and a quorum's failover must give no more alarms than before.
+
+## The evidence that was weighed
+
+The first four were asked by hand of PostgreSQL 18, after a plain crash and after such a copy's. The last known commit had transaction id 753.
+
+| Evidence | After the crash | After the copy's | Verdict |
+| --- | --- | --- | --- |
+| `pg_xact_status(753)` | committed | committed | The copy gives the id out again. |
+| That commit's time | an error | an error | It needs `track_commit_timestamp`, which is off by default. |
+| `pg_last_xact_replay_timestamp()` | null | null | A recovery from a crash does not set it. |
+| The `xmin` of the row that it wrote | 753 | 752 | It tells them apart with no scout, but only until the row is written again, and not for a delete. A hot row would leave a doubt at most crashes. Not built. |
+| A replica that ran through | | | It speaks only as far as it was last seen, and a lone primary has none. Not built. |
+| A counter that each write raises | | | A sequence logs only every 32nd value. To log each is the exact token for reads, which costs every write. Not built. |
+| **The physical log** | has the commit | has another | Built. |
+
+## The rule
+
+A node keeps landmarks of the run that it follows, ever fewer of the older ones. When a run has begun by recovery or promotion, keepers read the log from the last landmark before that run to its start.
+
+The landmark alone is not enough, since a copy can be from after it. But every start, stop and promotion leaves a record. So the first such record is where the old run's log ends, exactly.
+
+| The log | The old run is kept |
+| --- | --- |
+| has the landmark | up to the first start or stop after it, whether or not a node watched |
+| has another stamp there | up to its last record in the notes |
+| has lost that file | as before, if the new run began within 1 MB past where the old one was seen. Otherwise up to its last record. |
+| cannot be read, as without scouts | the same, within one file of the log |
+
+The answer is an ordinary cut of a run, which nodes and etcd already pass on, also to 0.5's nodes. `judge` gained one case, which holds a part while the answer is awaited. No case could be deleted: the last two rows still need `Watched`.
+
+The same question is asked when a run answers on a new connection after half a second of silence. A missing landmark is then a rollback.
+
+### Why the last two rows are not `LOST`
+
+That would be the pure rule. Without scouts it would give `LOST` to every read past the last record, at every crash and failover.
+With scouts and PostgreSQL's default `wal_keep_size`, a recovery removes all files but its last, so it would do so whenever the log had just entered a new one.
+The two bounds are a choice. A watched crash now gives a needless alarm if the primary wrote more than they allow after its last probe, and its log cannot be read. That takes about 10 MB/s, or a switch of files in that instant.
+
+## Wrong guesses
+
+- The first version took the size of a file from the primary's answer, which the simulator leaves at zero. Crashes then counted as far away, and two of its tests gave needless alarms.
+- A cut at the start of a stop's checkpoint lost readers whose token is that record's end, if no node saw the next run: 5 of 200 seeds of `TestRandomFaultsAmidCleanStops`. `Run.Interrupted` spares that one position.
+
+## Cost
+
+Two brief physical connections from each keeper after a crash or a promotion, and again for nodes that ask later. A read whose token is past the last record waits for them. That was not timed on real servers.
+If no keeper answers, as 0.5's do not, it waits 2.5 s.
+
+Needless alarms in the simulator are those that came when no shard had lost any log. Each history had 1,500 seeds from 62,000,000. The changed messages make a seed tell another story.
+
+COUNTS
+
+## Tests
+
+`TestLookbacks` in the simulator fails with the flaws `lookback` and `rollback`. On real servers, `test/e2e/lookback_test.go` has the losses and the ordinary crashes.
