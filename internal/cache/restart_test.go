@@ -24,10 +24,11 @@ func TestEveryRollbackOfARunningPrimaryDropsTheEntries(t *testing.T) {
 	c := newLateFeed()
 	for range 2 {
 		c.primaryHolds(200, &protocol.Feed{To: 200, Commits: []origin.Commit{changing(200, "t:1")}})
-		c.expect(t, "before the rollback", "t:1", 0, true)
+		c.expectWithNoToken(t, "before the rollback", "t:1", true)
 		c.report.Incarnation.Lost = true
 		c.primaryHolds(150, &protocol.Feed{To: 150})
-		c.expect(t, "after it", "t:1", 0, false)
+		c.expectWithNoToken(t, "after it", "t:1", false)
+		c.report.Incarnation.Rollbacks++ // The node has told the keeper.
 	}
 }
 

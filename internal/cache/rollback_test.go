@@ -2,6 +2,7 @@ package cache
 
 import (
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -16,11 +17,19 @@ func TestAKeeperThatHasMissedARollbackIsNotFollowed(t *testing.T) {
 	c.expect(t, "before the rollback", "t:1", 0, true)
 	c.report.Incarnation.Rollbacks = 1
 	c.primaryHolds(300, nil)
-	c.expect(t, "after it", "t:1", 0, false)
+	c.expectWithNoToken(t, "after it", "t:1", false)
 	for rollbacks, hit := range []bool{false, true} {
 		c.report.Incarnation.Rollbacks = protocol.Count(rollbacks)
 		c.primaryHolds(300, &protocol.Feed{To: 300, Commits: []origin.Commit{changing(200, "t:1")}})
-		c.expect(t, "once it is fed again", "t:1", 0, hit)
+		c.expectWithNoToken(t, "once it is fed again", "t:1", hit)
+	}
+	c.expect(t, "with a read's token from before the rollback", "t:1", 200, false)
+}
+
+func (c *lateFeed) expectWithNoToken(t *testing.T, when, key string, hit bool) {
+	t.Helper()
+	if c.Try(&Read{Key: []byte(key), Mode: Session, Arrived: c.now.Add(time.Millisecond)}, new(Answer)) != hit {
+		t.Errorf("%s, %s: want a hit to be %t", when, key, hit)
 	}
 }
 
@@ -52,7 +61,7 @@ func TestAfterALapseOnlyTheLandmarkLetsEntriesLast(t *testing.T) {
 		for range 500 {
 			c.primaryHolds(300, &protocol.Feed{From: 200, To: 300})
 		}
-		c.expect(t, name, "t:1", 0, test.kept)
+		c.expectWithNoToken(t, name, "t:1", test.kept)
 	}
 }
 

@@ -37,15 +37,17 @@ func (v *View) judge(brought *token.Part, arrived clock.Instant) (fate, wal.LSN)
 		return familiar, end
 	}
 	f, end := v.infer(part, arrived)
+	// Only a writer's part of an earlier run can be checked against the database's record of that run.
+	checkable := part.Exact && part.Incarnation != g.Current && !v.disowns(part)
 	switch {
 	case f != alien && g.awaitsLookback(part):
 		return doubtful, end
 	case mayPrecedeRollback && !v.disowns(part):
 		return lostIf(v.confirmed(arrived)), 0
-	case !part.Exact || part.Incarnation == g.Current || v.disowns(part):
+	case !checkable:
 	case f >= doubtful && v.hasRecordOf(part):
 		return foreign, end
-	case f < doubtful && part.Recorded() && part.Asks() > g.recordedEnd(part.Incarnation):
+	case f < doubtful && g.lacksRecordOf(part):
 		return lostIf(v.confirmed(arrived) && g.progress.Seen >= arrived), 0
 	case f == lost && part.Recorded() && g.Current == 0:
 		return doubtful, end // The next primary will tell.
@@ -55,49 +57,60 @@ func (v *View) judge(brought *token.Part, arrived clock.Instant) (fate, wal.LSN)
 
 // infer is judge by all but the database's record of how far each run got, which overrules it: see reach.go.
 func (v *View) infer(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
-	g, at := &v.Lineage, part.Place()
+	g := &v.Lineage
 	r := g.find(part)
-	if r == nil && !part.Open() && g.awaitsRecall(part) {
+	switch {
+	case r == nil && !part.Open() && g.awaitsRecall(part):
 		return doubtful, 0
-	} else if v.succeeds(part) {
+	case v.succeeds(part):
 		return lostIf(v.confirmed(arrived)), 0
-	} else if r == nil && v.disowns(part) {
+	case r == nil && v.disowns(part):
 		return alien, 0
-	} else if part.Open() && part.Incarnation == g.Current {
+	case part.Open() && part.Incarnation == g.Current:
 		return familiar, wal.Never
-	} else if part.Open() {
+	case part.Open():
 		return foreign, wal.Never
-	} else if r == nil {
+	case r == nil:
 		return v.judgeStranger(part, arrived)
 	}
-	seam := r.seam(part.Exact)
-	if !part.Exact && g.endsShutdown(r, at.LSN) {
-		at.LSN = r.Wrote.Replayed
+	return v.judgeOfRun(r, part, arrived)
+}
+
+// judgeOfRun is infer for a part of a run that the node knows.
+func (v *View) judgeOfRun(r *run, part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
+	g, lsn, seam := &v.Lineage, part.Place().LSN, r.seam(part.Exact)
+	if !part.Exact && g.endsShutdown(r, lsn) {
+		lsn = r.Wrote.Replayed
 	}
 	end := min(r.shared, seam.Replayed, r.suspected.Replayed)
+
+	pastFork := lsn > r.shared
+	pastSafeFailover := pastFork && r.outlives(v.History)
+	upgradeUndone := r.UpgradedTo != 0 && r.History.System != v.History.System
+	onlySuspected := !r.Wrote.Lacks(lsn) && seam.Min(r.suspected).Lacks(min(lsn, r.shared))
+	pastCurrentLog := part.Exact && r.name == g.Current && part.Asks() > g.progress.Held
 	switch {
-	case at.LSN < r.floor:
+	case lsn < r.floor:
 		return lostIf(v.confirmed(arrived)), 0
-	case at.LSN > r.shared && g.replaced != nil: // It may have been upgraded.
+	case pastFork && g.replaced != nil: // The database may have been upgraded.
 		return doubtful, end
-	case at.LSN > r.shared && r.outlives(v.History) && part.Confirmed() && g.Current == 0: // The next primary's notes will tell.
+	case pastSafeFailover && part.Confirmed() && g.Current == 0: // The next primary's notes will tell.
 		return doubtful, end
-	case at.LSN > r.shared && r.outlives(v.History) && !seam.Lacks(r.shared) && !g.confirmedPast(part, r.shared):
+	case pastSafeFailover && !seam.Lacks(r.shared) && !g.confirmedPast(part, r.shared):
 		return foreign, end
-	case at.LSN > r.shared && !part.Exact && g.idleAt(r, at.LSN): // A writer may have changed what no feed shows.
+	case pastFork && !part.Exact && g.idleAt(r, lsn): // A writer may have changed what no feed shows.
 		return foreign, end
-	case at.LSN > r.shared && flaw.On(flaw.Undone) && v.Quorum:
+	case pastFork && flaw.On(flaw.Undone) && v.Quorum:
 		return foreign, end
-	case at.LSN > r.shared && r.UpgradedTo != 0 && r.History.System != v.History.System,
-		!r.Wrote.Lacks(at.LSN) && seam.Min(r.suspected).Lacks(min(at.LSN, r.shared)):
+	case pastFork && upgradeUndone, onlySuspected:
 		// The node may have missed what others saw: the rollback of that upgrade, or the end of the last run.
 		return lostIf(v.confirmed(max(arrived, g.Conferred))), end
-	case at.LSN > r.shared || seam.Lacks(at.LSN):
+	case pastFork, seam.Lacks(lsn):
 		return lostIf(v.confirmed(arrived)), end
-	case g.upgraded(r) || v.disowns(part): // of another database on the same server, or from before a new set-up
+	case g.upgraded(r), v.disowns(part): // of another database on the same server, or from before a new set-up
 		return foreign, end
-	case part.Exact && r.name == g.Current && part.Asks() > g.progress.Held && g.progress.Seen >= arrived:
-		// It no longer has what it had flushed: its machine was rolled back, memory and all.
+	case pastCurrentLog && g.progress.Seen >= arrived:
+		// The primary reports less log than it once flushed, without a restart. So its machine was rolled back.
 		return lostIf(v.confirmed(arrived)), g.progress.Held
 	}
 	return familiar, end
@@ -110,7 +123,8 @@ func (v *View) disowns(part *token.Part) bool { return part.Badge != 0 && part.B
 // A token lies a little past its write, so one past that fork has lost nothing.
 func (r *run) outlives(history wal.History) bool {
 	fork, _ := history.End(r.History.Timeline)
-	return history.Descends(r.History) && (r.Safe <= fork && !slices.Contains(history.Targeted, r.History.Timeline) || flaw.On(flaw.Excuse))
+	keptAcknowledged := r.Safe <= fork && !slices.Contains(history.Targeted, r.History.Timeline)
+	return history.Descends(r.History) && (keptAcknowledged || flaw.On(flaw.Excuse))
 }
 
 // confirmedPast reports whether a part past a fork itself shows that the failover lost log which a quorum had. Notes show that the set-up is new enough to tell.
@@ -143,7 +157,8 @@ func (g *Lineage) surelyHas(r *run, lsn wal.LSN) bool {
 func (v *View) judgeStranger(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 	g, at := &v.Lineage, part.Place()
 	fork, onHistory := v.History.End(at.Timeline)
-	kept := onHistory && (at.LSN <= fork || v.Quorum && v.failedOver(at.Timeline) && !g.confirmedPast(part, fork)) || v.Quorum && flaw.On(flaw.Undone)
+	excusedByQuorum := v.Quorum && v.failedOver(at.Timeline) && !g.confirmedPast(part, fork)
+	kept := (onHistory && (at.LSN <= fork || excusedByQuorum)) || (v.Quorum && flaw.On(flaw.Undone))
 	verdict := lostIf(v.confirmed(arrived) && g.progress.Seen >= arrived)
 	switch n := g.noteOf(part.Incarnation); {
 	case at.LSN < g.floor():
@@ -171,7 +186,7 @@ func (v *View) judgeStranger(part *token.Part, arrived clock.Instant) (fate, wal
 
 // mayPrecedeUpgrade reports whether a part can be from before an upgrade, which goes back to timeline 1 and takes up the log well past the old one's end.
 func (v *View) mayPrecedeUpgrade(part *token.Part) bool {
-	if v.Lineage.madeIn(v.History.System, part) || part.Badge != 0 && v.Birthplace == v.History.System {
+	if v.Lineage.madeIn(v.History.System, part) || (part.Badge != 0 && v.Birthplace == v.History.System) {
 		return false
 	} else if len(v.History.Forks) > 0 {
 		return part.Position.LSN+v.Lineage.segment() < v.History.Forks[0].LSN

@@ -28,6 +28,11 @@ func (v *View) hasRecordOf(part *token.Part) bool {
 	return false
 }
 
+// lacksRecordOf reports whether a part says that it was recorded, and the database has no such record.
+func (g *Lineage) lacksRecordOf(part *token.Part) bool {
+	return part.Recorded() && part.Asks() > g.recordedEnd(part.Incarnation)
+}
+
 // recordedEnd returns a position past which the database has no record of a run. One that is older than the notes ended before the first began.
 func (g *Lineage) recordedEnd(name token.Incarnation) wal.LSN {
 	if len(g.notes) == 0 || name == g.Current {
