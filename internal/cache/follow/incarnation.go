@@ -40,6 +40,7 @@ type logIdentity struct {
 	verifiedRuns verifiedRuns
 	// A keeper last reported at reportedAt. Before backAt none had for a while.
 	reportedAt, backAt clock.Instant
+	rollback           unconfirmedRollback
 	// rewinds counts the times that the node went on from an earlier position.
 	rewinds int
 	// accountsRead is the layout's RecordedSince when the node last looked at etcd's accounts, and recalledAt is a time since then.
@@ -123,7 +124,9 @@ func (s *Shard) adoptIncarnation(now clock.Instant, report *protocol.Report) boo
 			s.rollBack(now, report)
 		} else if theirs.Lost && !ours.Lost {
 			s.startOver(now, report)
+			s.forgetLandmarks()
 		}
+		s.confirmRollback()
 		if theirs.Lost && !theirs.Doubted {
 			ours.Doubted = false
 		}
@@ -166,6 +169,7 @@ func (s *Shard) setIncarnation(now clock.Instant, incarnation protocol.Incarnati
 	if incarnation.Booted != s.next.Booted {
 		s.noteNewRun(now, true)
 		s.next.Lineage.Conferred, s.verifiedRuns.known = now.Add(conferTime), nil
+		s.rollback = unconfirmedRollback{}
 	}
 	s.incarnation, s.heldAt, s.heldWhole, s.pendingAt = incarnation, now, 0, 0
 	s.next.Booted, s.next.BootedAt = incarnation.Booted, now
@@ -364,8 +368,5 @@ func (s *Shard) startOver(now clock.Instant, report *protocol.Report) {
 	s.noteNewRun(now, false)
 	s.rewind(now, report.History, 0)
 	s.setIncarnation(now, theirs)
-	if theirs.Booted == s.lookback.last.booted {
-		s.beginLookbackRun()
-	}
 	s.incarnation.Lost = true // a keeper that finds out later brings no news
 }

@@ -172,29 +172,6 @@ func (s *Shard) isCurrentRun(report *protocol.Report) bool {
 	return s.incarnation.Booted != 0 && report.Incarnation.Booted == s.incarnation.Booted
 }
 
-// newRunTime is how long after a change of runs a missed landmark may be that of the run before, or of its twin.
-const newRunTime = 10 * time.Second
-
-// rollBack starts over in the same run, whose tokens are in doubt if the log that is gone was its own.
-// The keepers are followed again once they have the node's count of rollbacks, and have started over too.
-func (s *Shard) rollBack(now clock.Instant, report *protocol.Report) {
-	theirs, g := &report.Incarnation, &s.next.Lineage
-	count := max(theirs.Rollbacks, max(s.incarnation.Rollbacks, g.Rollbacks())+1)
-	if shrunk := theirs.Seen > s.incarnation.Seen && theirs.Held < s.incarnation.Held; shrunk || !s.mayHaveAnothersLandmark(now) {
-		g.RollBack(max(s.incarnation.Held, s.next.Applied), count)
-	}
-	s.startOver(now, report)
-	s.incarnation.Rollbacks = count
-}
-
-// mayHaveAnothersLandmark reports whether the node has just changed runs, and may not have been fed from the present one's own log yet.
-func (s *Shard) mayHaveAnothersLandmark(now clock.Instant) bool {
-	start := s.incarnation.Start(s.next.History)
-	mayHaveTwin := start.Replayed == s.next.History.Began() && start.Replayed != 0
-	justChanged := s.lookback.last.followsAnother && now.Sub(s.next.BootedAt) <= newRunTime
-	return justChanged && (mayHaveTwin || s.landmark.Through <= start.Resumed)
-}
-
 // dropAhead drops the entries that were read beyond the applied position, since no landmark speaks for them.
 func (s *Shard) dropAhead() { s.dropFillsPast(s.next.Applied) }
 

@@ -112,8 +112,8 @@ func (s *Shard) lookBackAtNewRun() {
 
 // lookBackInRun is for a primary that answers on a new connection after a silence, under the same name.
 func (s *Shard) lookBackInRun() {
-	landmark := s.lookback.landmarks.latest
-	if s.lookback.asked == nil && landmark.Stamp != 0 && !flaw.On(flaw.Lookback) {
+	landmark, counted := s.lookback.landmarks.latest, s.rollback.booted == s.incarnation.Booted
+	if s.lookback.asked == nil && landmark.Stamp != 0 && !counted && !flaw.On(flaw.Lookback) {
 		s.next.Lineage.DoubtCurrent()
 		s.askLookback(origin.Lookback{Landmark: landmark, After: landmark.Through, Through: landmark.Through})
 		s.publish()
@@ -192,6 +192,13 @@ func (s *Shard) beginLookbackRun() {
 	followsAnother := last.followsAnother || (last.booted != 0 && last.booted != current.Booted)
 	*last = lastRun{booted: current.Booted, history: history, resumed: current.Start(history).Resumed, seen: current.Held, followsAnother: followsAnother}
 	s.lookback.landmarks = landmarks{}
+}
+
+// forgetLandmarks is for when the current run turns out to have another log. Those of the run before still await their look-back.
+func (s *Shard) forgetLandmarks() {
+	if s.lookback.last.booted == s.incarnation.Booted {
+		s.beginLookbackRun()
+	}
 }
 
 func (s *Shard) endLookback() {

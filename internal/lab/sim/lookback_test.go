@@ -45,20 +45,28 @@ var lookbacks = []history{
 			w.failOver(shard, true, 0, second)
 		})
 	}}},
-	{rule: flaw.Lookback, breaks: ownWrites, Scenario: Scenario{"machines are rolled back and pass the tokens", onlyReaders, (*World).hideARollback}},
+	{rule: flaw.Lookback, breaks: ownWrites, Scenario: Scenario{"a primary is rolled back, and its replicas are not", onlyReaders, func(w *World) {
+		shard := w.store.Shards[0]
+		w.membersDiffer = true
+		w.hideARollback(shard.Members[1:]...)
+		for _, m := range shard.Members {
+			shard.Rejoin(m)
+		}
+		w.pass(4 * second)
+	}}},
 	{rule: flaw.Rollback, breaks: ownWrites, Scenario: Scenario{"machines are rolled back twice", onlyReaders, func(w *World) {
 		w.hideARollback()
 		w.hideARollback()
 	}}},
 }
 
-// hideARollback rolls the shard's machines back with their memory, while the nodes reach none. Their log passes the sessions' tokens.
-func (w *World) hideARollback() {
+// hideARollback rolls all but the spared machines back with their memory, while the nodes cannot reach the primary. Its log passes the sessions' tokens.
+func (w *World) hideARollback(spared ...*pgmodel.Member) {
 	shard := w.store.Shards[0]
 	w.writeUnrecorded(w.Between(100*ms, 2*second))
-	rollBack := shard.SnapshotMachines()
+	rollBack := shard.SnapshotMachines(spared...)
 	w.readPastTheRecords()
-	w.cutFromMembers(w.nodes, shard.Members, w.Between(second, 3*second))
+	w.hide(shard.Primary, w.Between(second, 3*second))
 	w.pass(100 * ms)
 	rollBack()
 	for range 1000 {

@@ -153,10 +153,11 @@ func (m *Member) Start() {
 		m.shard.Restarts++
 		m.shown, m.replayed = len(m.log), len(m.log)
 		m.resumed = m.tip().End + minRecordBytes/2 // its checkpoint starts after any part of a record
+		first := &Record{interrupts: m.resumed}
 		if m.clean {
-			m.resumed = m.log[len(m.log)-2].End
+			m.resumed, first.interrupts = m.log[len(m.log)-2].End, 0
 		}
-		m.append(&Record{interrupts: !m.clean})
+		m.append(first)
 		return
 	}
 	m.replayed = max(1, m.replayed-m.loop.IntN(20))
@@ -232,7 +233,7 @@ func (m *Member) promote() {
 		s.twinned = append(s.twinned, next.Timeline)
 	}
 	s.promoted = append(s.promoted, *next)
-	m.append(&Record{history: next, interrupts: true})
+	m.append(&Record{history: next, interrupts: m.tip().End})
 }
 
 // connected reports whether it has a connection to its upstream, which a pause does not end.

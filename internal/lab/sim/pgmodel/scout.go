@@ -104,8 +104,9 @@ func (m *Member) LookBack(request origin.Lookback, history wal.History) origin.L
 		return origin.LookbackResult{Outcome: origin.LandmarkMissing}
 	}
 	result := origin.LookbackResult{Outcome: origin.LandmarkFound}
-	if i := slices.IndexFunc(m.log, func(r *Record) bool { return r.interrupts && request.After < r.End && r.End < request.Through }); i > 0 {
-		result.Interrupted = m.log[i-1].End
+	counts := func(r *Record) bool { return r.interrupts != 0 && request.After < r.End && r.End < request.Through }
+	if i := slices.IndexFunc(m.log, counts); i >= 0 {
+		result.Interrupted = m.log[i].interrupts
 	}
 	return result
 }

@@ -29,7 +29,7 @@ func (m *Member) Stop() {
 		for _, s := range m.Streams() {
 			s.Break()
 		}
-		last, checkpoint := m.tip(), &Record{interrupts: true}
+		last, checkpoint := m.tip(), &Record{interrupts: m.tip().End}
 		m.insert(checkpoint)
 		checkpoint.End, checkpoint.nextXID, checkpoint.open = wal.CheckpointEnd(last.End, segmentBytes), last.nextXID, nil
 		m.replayed = len(m.log)

@@ -119,8 +119,8 @@ type Record struct {
 	Acknowledged       bool
 
 	kind recordKind
-	// interrupts says that a server wrote it as it stopped, recovered or was promoted.
-	interrupts bool
+	// interrupts is where it begins, if a server wrote it as it stopped, recovered or was promoted. Otherwise it is zero.
+	interrupts wal.LSN
 	// nextXID and open are as of the record's end, and ends is the open transaction that it commits.
 	nextXID origin.XID
 	open    []*Transaction
