@@ -47,6 +47,7 @@ The two bounds are a choice. A watched crash now gives a needless alarm if the p
 ## Wrong guesses
 
 - The first version took the size of a file from the primary's answer, which the simulator leaves at zero. Crashes then counted as far away, and two of its tests gave needless alarms.
+  That mistake also made the new histories pass for the wrong reason, and so hid that a restored replica could make a restore [pass for a rollback](bugs/rolled-back-token.md).
 - A cut at the start of a stop's checkpoint lost readers whose token is that record's end, if no node saw the next run: 5 of 200 seeds of `TestRandomFaultsAmidCleanStops`. `Run.Interrupted` spares that one position.
 
 ## Cost

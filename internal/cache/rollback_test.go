@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache/memory"
+	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -132,6 +133,22 @@ func TestAnAddedColumnDoesNotBringBackAFillThatALapseDropped(t *testing.T) {
 		c.addColumn(130, `,"a":1`)
 		if c.feed(140); c.patched("t:4") != want || c.patched("t:1") == "" {
 			t.Errorf("with connection %d, the fill is %q and the older row %q", connection, c.patched("t:4"), c.patched("t:1"))
+		}
+	}
+}
+
+func TestAFillThatWasOnItsWayDoesNotOutliveARollback(t *testing.T) {
+	c := newLateFeed()
+	c.primaryHolds(200, &protocol.Feed{To: 200})
+	before := c.now
+	c.report.Incarnation.Rollbacks = 1
+	c.primaryHolds(300, nil)
+	c.primaryHolds(300, &protocol.Feed{To: 300})
+	feed := c.shard(0).feed
+	entry := &protocol.Entry{Key: "t:1", Epoch: 1, System: 1, Timeline: 1, Fingerprint: 1, Booted: c.report.Incarnation.Booted, Lower: 300, Upper: 300}
+	for proved, want := range map[clock.Instant]bool{before: false, c.now: true} {
+		if _, usable := feed.Recognize(c.knowledge.Layout(), entry, proved); usable != want {
+			t.Errorf("with a proof from %v ago, usable is %t", c.now.Sub(proved), usable)
 		}
 	}
 }

@@ -15,6 +15,10 @@ A node that sees a rollback notes how far the lost log may have reached: a segme
 - **Reads.** At first only writers' tokens were lost, since each read in the new log would have made another in the same name. But the nodes' count of rollbacks is something that the machine does not repeat.
   Where the logs overlap, readers now get a name that is made of the run's start and that count. A second rollback makes a third name.
 - **Seeing it in time.** The missing landmark was noticed only when a stream was to go on, and fills could answer before that. A primary that answers on a new connection after a silence now gets [a look-back](../look-back.md), and its tokens wait.
+  Without that, the simulator's first older row is at seed 103, where only the primary is rolled back. Where all members are, 2,000 seeds gave none.
+- **Only the run itself confirms it.** A restored replica's log also lacks the landmark, while keepers still know only the old run. That made a restore a rollback, and lost its recorded tokens needlessly.
+  The entries go at once, but tokens are lost only when the same run answers again.
+- **Late fills.** In 1 seed of 500, a fill of the lost log came after the node had started over, and was served in the new name. Where the logs overlap, an outside entry now needs a proof from after the rollback.
 - **A node's first 10 s.** When every missed landmark counted, the simulator gave recorded tokens `LOST` after twins, where the landmark was the other server's (`TestAPreparedCommitOutlastsATwinThatIsNamedFirst`).
   So none counted in a node's first 10 s with a run. Now that holds only if the node has just come from another run, and either the new one was promoted or the landmark is from before it.
 

@@ -94,9 +94,11 @@ func (s *Shard) Recognize(l *fresh.Layout, entry *protocol.Entry, ownHorizon clo
 	if t != nil {
 		setForm(&meta, t)
 	}
-	return meta, r != nil && r.Shard == s.id && r.Epoch == entry.Epoch && s.next.Keeps([]byte(entry.Key), &meta) &&
-		entry.System == s.next.History.System && entry.Fingerprint == s.Facts.Catalog.FingerprintOf(table) &&
-		(s.undone == 0 || entry.Booted != s.undone) && s.heardOf(entry.Booted) && !s.next.Lineage.Discarded(entry.Booted, entry.Upper)
+	sameOwner := r != nil && r.Shard == s.id && r.Epoch == entry.Epoch
+	sameTable := entry.System == s.next.History.System && entry.Fingerprint == s.Facts.Catalog.FingerprintOf(table)
+	ofKnownRun := (s.undone == 0 || entry.Booted != s.undone) && s.heardOf(entry.Booted)
+	discarded := s.next.Lineage.Discarded(entry.Booted, entry.Upper) || s.mayPrecedeRollback(&meta)
+	return meta, sameOwner && sameTable && ofKnownRun && !discarded && s.next.Keeps([]byte(entry.Key), &meta)
 }
 
 // Insert stores a recognized outside entry, unless it is behind the feed or the stored entry.

@@ -41,6 +41,8 @@ type logIdentity struct {
 	// A keeper last reported at reportedAt. Before backAt none had for a while.
 	reportedAt, backAt clock.Instant
 	rollback           unconfirmedRollback
+	// rolledBackAt is when the node last started over within a run.
+	rolledBackAt clock.Instant
 	// rewinds counts the times that the node went on from an earlier position.
 	rewinds int
 	// accountsRead is the layout's RecordedSince when the node last looked at etcd's accounts, and recalledAt is a time since then.

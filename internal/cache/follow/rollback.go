@@ -3,6 +3,7 @@ package follow
 import (
 	"time"
 
+	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -37,7 +38,13 @@ func (s *Shard) rollBack(now clock.Instant, report *protocol.Report) {
 		s.endLookback()
 	}
 	s.startOver(now, report)
-	s.incarnation.Rollbacks = count
+	s.incarnation.Rollbacks, s.rolledBackAt = count, now
+}
+
+// mayPrecedeRollback reports whether an outside entry may be of the lost log. A fill or a copy can have been on its way, and would
+// be served in the run's new name. Where the two logs overlap, only a proof from after the rollback shows which it is of.
+func (s *Shard) mayPrecedeRollback(meta *memory.Meta) bool {
+	return meta.Lower < s.next.Lineage.RolledBack() && meta.OwnHorizon < s.rolledBackAt
 }
 
 // confirmRollback is for a report of the node's run, from a keeper that has its count or has itself seen the log shrink.
