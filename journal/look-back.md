@@ -55,10 +55,6 @@ The two bounds are a choice. A watched crash now gives a needless alarm if the p
 Two brief physical connections from each keeper after a crash or a promotion, and again for nodes that ask later. A read whose token is past the last record waits for them. That was not timed on real servers.
 If no keeper answers, as 0.5's do not, it waits 2.5 s.
 
-Needless alarms in the simulator are those that came when no shard had lost any log. Each history had 1,500 seeds from 62,000,000. The changed messages make a seed tell another story.
-
-COUNTS
-
 ## Tests
 
 `TestLookbacks` in the simulator fails with the flaws `lookback` and `rollback`. On real servers, `test/e2e/lookback_test.go` has the losses and the ordinary crashes.
