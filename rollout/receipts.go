@@ -8,8 +8,7 @@ import (
 	"github.com/freshet/freshet/internal/model/trail"
 )
 
-const handoversSQL = `SELECT coalesce(json_agg(h), '[]')::text FROM (
-  SELECT epoch, checks AS receipt, taken, array_agg(bucket) AS buckets FROM freshet.receipts() WHERE epoch IS NOT NULL GROUP BY 1, 2, 3) h`
+const handoversSQL = `SELECT coalesce(json_agg(h), '[]')::text FROM freshet.handovers() h`
 
 // askReceipts reads those of a shard that has had a move.
 func (rs *routes) askReceipts(ctx context.Context, ask Primary, buckets int) error {

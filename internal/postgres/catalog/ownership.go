@@ -120,8 +120,7 @@ func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership,
 
 // loadHandovers reads the shard's receipts up to an epoch, oldest first. Later ones are of claims that have not been read.
 func loadHandovers(ctx context.Context, conn *pgconn.PgConn, through keyspace.Epoch) (all []origin.Handover, err error) {
-	rows, err := postgres.Query(ctx, conn, fmt.Sprintf(`SELECT pg_catalog.json_agg(h ORDER BY epoch, receipt, taken) FROM (
-		SELECT epoch, checks AS receipt, taken, pg_catalog.array_agg(bucket ORDER BY bucket) AS buckets FROM freshet.receipts() WHERE epoch <= %d GROUP BY 1, 2, 3) h`, through))
+	rows, err := postgres.Query(ctx, conn, fmt.Sprintf("SELECT pg_catalog.json_agg(h ORDER BY epoch, receipt, taken) FROM freshet.handovers() h WHERE epoch <= %d", through))
 	if err == nil && rows[0][0] != "" {
 		err = json.Unmarshal([]byte(rows[0][0]), &all)
 	}

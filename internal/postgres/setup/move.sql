@@ -322,7 +322,7 @@ BEGIN
   END IF;
   at_risk := freshet.await_replicas();
   IF fresh THEN
-    PERFORM freshet.drain();
+    PERFORM freshet.drain(), freshet.keep_blank_receipts();
     PERFORM set_config('freshet.moving', 'on', true) WHERE NOT at_risk;
     UPDATE freshet.released past SET digest = r.digest FROM freshet.released r JOIN freshet.ownership o USING (bucket)
     WHERE o.bucket = ANY (buckets) AND past.bucket = (~o.bucket) - 65536 AND r.digest & 0xFFFFFFFF = epoch AND r.digest <> epoch;
@@ -401,6 +401,7 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   raised bigint := greatest(freshet.begin_move(buckets) + 1, claimed);
 BEGIN
+  PERFORM freshet.keep_blank_receipts();
   INSERT INTO freshet.ownership AS o SELECT DISTINCT b, claimed, true FROM unnest(buckets) b
     ON CONFLICT (bucket) DO UPDATE SET epoch = claimed, owned = true WHERE NOT o.owned OR o.epoch <= after_epoch;
   IF FOUND THEN

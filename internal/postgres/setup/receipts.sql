@@ -7,19 +7,39 @@
 CREATE OR REPLACE FUNCTION freshet.receipt_place(bucket integer, slot integer) RETURNS integer LANGUAGE sql IMMUTABLE
   RETURN -131073 - slot * 65536 - bucket;
 
--- All places. Epoch is that of the shard's claim, and checks is the rest of the receipt. They are NULL in an empty place.
+-- All places. Epoch is that of the shard's claim, and checks is the rest of the receipt.
+-- The epoch is NULL in a free place, which is empty or holds a value that no claim so far can have had.
 CREATE OR REPLACE FUNCTION freshet.receipts() RETURNS TABLE (bucket integer, slot integer, taken boolean, epoch bigint, checks bigint, stored bigint)
-LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-  SELECT place % 65536, place / 65536, digest >= 0, (plain >> 42) + (digest >= 0)::integer, plain & 0x3FFFFFFFFFF, digest
-  FROM freshet.released r, LATERAL (SELECT -131073 - r.bucket, greatest(digest, ~digest)) AS decoded(place, plain) WHERE r.bucket <= -131073
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+  SELECT o.bucket, place / 65536, digest >= 0, CASE WHEN claimed BETWEEN 2 AND o.epoch THEN claimed END, plain & 0x3FFFFFFFFFF, digest
+  FROM freshet.released r, LATERAL (SELECT -131073 - r.bucket, greatest(digest, ~digest)) AS decoded(place, plain),
+    LATERAL (SELECT (plain >> 42) + (digest >= 0)::integer) AS its(claimed), freshet.ownership o
+  WHERE r.bucket BETWEEN freshet.receipt_place(65535, 15) AND freshet.receipt_place(0, 0) AND o.bucket = place % 65536
 $$;
 
--- Gives each bucket that has moved an empty place, unless it has all 16. A mover may only update them.
+-- The claims that came by a move and have no receipt, since an earlier format kept none, or a job has altered it. A seizure needs none.
+CREATE OR REPLACE FUNCTION freshet.claims_without_receipts() RETURNS TABLE (bucket integer, epoch bigint, owned boolean)
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+  SELECT bucket, epoch, owned FROM freshet.ownership LEFT JOIN freshet.released USING (bucket) WHERE epoch > 1 AND (owned AND digest = epoch) IS NOT TRUE
+  EXCEPT SELECT bucket, epoch, taken FROM freshet.receipts()
+$$;
+
+-- What nodes read. Such a claim counts as having a blank receipt, which has only an epoch, and matches no other.
+CREATE OR REPLACE FUNCTION freshet.handovers() RETURNS TABLE (epoch bigint, receipt bigint, taken boolean, buckets integer[])
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+  SELECT epoch, checks, taken, array_agg(bucket ORDER BY bucket) FROM (
+    SELECT epoch, checks, taken, bucket FROM freshet.receipts() WHERE epoch IS NOT NULL
+    UNION ALL SELECT epoch, 0, owned, bucket FROM freshet.claims_without_receipts()) kept GROUP BY 1, 2, 3
+$$;
+
+-- Gives each bucket that has moved a free place, unless it has all 16. A mover may only update them.
 CREATE OR REPLACE FUNCTION freshet.make_room_for_receipts() RETURNS void
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
-  INSERT INTO freshet.released SELECT freshet.receipt_place(bucket, count(slot)::integer)
-  FROM freshet.ownership o LEFT JOIN freshet.receipts() USING (bucket) WHERE o.epoch > 1 OR NOT owned
-  GROUP BY bucket HAVING count(slot) = count(stored) AND count(slot) < 16 ON CONFLICT DO NOTHING
+  INSERT INTO freshet.released
+  SELECT freshet.receipt_place(bucket, bit_count((present & ~(present + 1))::bit(16))::integer) FROM ( -- the first that it lacks
+    SELECT bucket, coalesce(bit_or(1 << slot), 0) AS present FROM freshet.ownership o LEFT JOIN freshet.receipts() r USING (bucket)
+    WHERE o.epoch > 1 OR NOT owned GROUP BY bucket HAVING count(slot) = count(r.epoch) AND count(slot) < 16) crowded
+  ON CONFLICT DO NOTHING
 $$;
 
 -- Keeps a receipt for some buckets, in place of their oldest if need be. Returns whether any of them lacked it.
@@ -39,17 +59,34 @@ BEGIN
 END
 $$;
 
+-- Stores the blank receipts, so that they outlast their claims. It comes before each change of a claim.
+CREATE OR REPLACE FUNCTION freshet.keep_blank_receipts() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+  PERFORM freshet.keep_receipt(array_agg(bucket), ~((epoch - owned::integer) << 42), owned) FROM freshet.claims_without_receipts() GROUP BY epoch, owned;
+END
+$$;
+
 -- Gives the parts of each bucket that is being split its receipts.
 CREATE OR REPLACE FUNCTION freshet.split_receipts(had integer, wanted integer) RETURNS void
 LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
   INSERT INTO freshet.released SELECT freshet.receipt_place(part, slot), stored FROM freshet.receipts(), generate_series(bucket + had, wanted - 1, had) part
 $$;
 
--- An earlier format kept no receipts, and overwrote a claim with the next. Each claim that it left gets a blank one, which has only an epoch.
+-- Mends receipts that make no sense, as garbled_records.sql does for the other records.
 DO $$
+DECLARE
+  garbled boolean := (EXISTS (SELECT FROM freshet.shard WHERE format >= 6) AND EXISTS (SELECT FROM freshet.claims_without_receipts()))
+    OR EXISTS (SELECT FROM freshet.receipts() GROUP BY bucket HAVING count(*) <= max(slot));
 BEGIN
-  PERFORM freshet.keep_receipt(array_agg(bucket), ~((epoch - owned::integer) << 42), owned)
-  FROM freshet.ownership LEFT JOIN freshet.released USING (bucket) LEFT JOIN freshet.receipts() kept USING (bucket, epoch)
-  WHERE epoch > 1 AND kept.stored IS NULL AND (owned AND digest = epoch) IS NOT TRUE GROUP BY epoch, owned; -- A seizure has none.
+  DELETE FROM freshet.released WHERE bucket IN (
+    SELECT bucket FROM freshet.released WHERE bucket <= freshet.receipt_place(0, 0)
+    EXCEPT SELECT freshet.receipt_place(bucket, slot) FROM freshet.receipts() WHERE epoch IS NOT NULL OR stored IS NULL);
+  IF garbled OR FOUND THEN
+    INSERT INTO freshet.released SELECT freshet.receipt_place(bucket, generate_series(0, max(slot))) FROM freshet.receipts() GROUP BY bucket ON CONFLICT DO NOTHING;
+    SET LOCAL freshet.was_garbled = on;
+    RAISE WARNING 'some receipts of moves were missing or made no sense; they are mended, and earlier tokens get LOST';
+  END IF;
+  PERFORM freshet.keep_blank_receipts();
 END
 $$;
