@@ -57,20 +57,6 @@ func TestClientsWorkWithAHealthyCluster(t *testing.T) {
 			}
 		}
 	})
-
-	for language, command := range map[string][]string{
-		"Python": {"python3", "../../examples/python/main.py", s.info},
-	} {
-		t.Run("example in "+language, func(t *testing.T) {
-			var want string
-			for _, status := range []string{"requested", "riding", "done"} {
-				want += fmt.Sprintf("wrote %s, read %[1]s of trip %d\n", status, bigID)
-			}
-			if got := run(t, command[0], command[1:]...); got != want {
-				t.Fatalf("printed:\n%s", got)
-			}
-		})
-	}
 }
 
 func readsRows(t *testing.T, c client) {

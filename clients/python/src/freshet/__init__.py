@@ -1,0 +1,31 @@
+"""The client of Freshet, a read cache for sharded PostgreSQL that answers only while it can prove a row fresh."""
+
+from ._cache import Cache, connect
+from ._errors import (
+    ClosedError,
+    FreshetError,
+    InvalidError,
+    OverloadedError,
+    RefusedError,
+    UnavailableError,
+    WriteLostError,
+)
+from ._http import Outgoing
+from ._rows import Row, key
+from ._session import Session
+
+__all__ = [
+    "Cache",
+    "ClosedError",
+    "FreshetError",
+    "InvalidError",
+    "Outgoing",
+    "OverloadedError",
+    "RefusedError",
+    "Row",
+    "Session",
+    "UnavailableError",
+    "WriteLostError",
+    "connect",
+    "key",
+]

@@ -1,0 +1,217 @@
+import os
+import ssl
+import threading
+from collections.abc import Iterable
+from contextlib import AbstractContextManager, suppress
+from time import monotonic
+from typing import Any, TypeVar
+
+from . import _wire as wire
+from ._errors import ClosedError, FreshetError, InvalidError
+from ._link import Options, split_address
+from ._reads import Steps, read, shorten
+from ._rows import Row
+from ._session import Session, entered
+from ._tokens import Tokens, current
+from ._waiting import Engine
+
+T = TypeVar("T")
+
+DEFAULT_TIMEOUT = 1.0
+_MAX_TIMEOUT = 1e6
+
+
+def connect(
+    addrs: str | Iterable[str],
+    *,
+    password: str | None = None,
+    tls: bool | ssl.SSLContext = False,
+    zone: str | None = None,
+    timeout: float = DEFAULT_TIMEOUT,
+    wait: bool = True,
+) -> "Cache":
+    """Connects to a cluster, and from then on reconnects by itself. Make one cache for the process.
+
+    addrs: some nodes' listen addresses, as host:port. The rest are learned from them.
+    password: the nodes' auth.read secret.
+    tls: True to trust the system's authorities, or a context.
+    zone: this process's zone, whose nodes are preferred.
+    timeout: how many seconds a read may take, and a write may wait for its token.
+    wait: whether to block until a node answers, and fail if none does. Otherwise the first read connects.
+    """
+    listed = (addrs,) if isinstance(addrs, str) else tuple(addrs)
+    if not listed:
+        raise InvalidError('addrs must list some nodes, such as ["127.0.0.1:7400"]')
+    for addr in listed:
+        split_address(addr)
+    context = ssl.create_default_context() if tls is True else tls or None
+    cache = Cache(Options(listed, password, context, zone), _checked(timeout))
+    if wait:
+        try:
+            cache._start(wait=True)
+        except BaseException:
+            cache.close()
+            raise
+    return cache
+
+
+def _checked(timeout: float) -> float:
+    if not isinstance(timeout, int | float) or not 0 < timeout < _MAX_TIMEOUT:
+        raise InvalidError("timeout must be a positive number of seconds")
+    return timeout
+
+
+class Cache:
+    """Threads, event loops and forked processes may share a cache. Its reads fail only with a FreshetError.
+
+    A read reflects every write that was acknowledged more than 2 s before it. In a session, it also reflects the
+    session's own writes. With strict=True, it reflects every earlier write, which takes a few milliseconds more.
+    """
+
+    def __init__(self, options: Options, timeout: float) -> None:
+        self._options = options
+        self._timeout = timeout
+        self._closed = False
+        self._engines: dict[int, Engine] = {}
+        """By process id. Some servers fork without running Python's hooks, so each read looks its own up."""
+
+    def get(self, key: str, *, strict: bool = False, timeout: float | None = None) -> Row | None:
+        """Returns a key's row, or None if there is none."""
+        return _row(key, self._run(self._read((key,), strict, timeout))[0])
+
+    async def aget(self, key: str, *, strict: bool = False, timeout: float | None = None) -> Row | None:
+        """Is get for asyncio."""
+        return _row(key, (await self._arun(self._read((key,), strict, timeout)))[0])
+
+    def get_many(self, keys: Iterable[str], *, strict: bool = False, timeout: float | None = None) -> list[Any]:
+        """Returns a row, a list or None for each key, or fails if any key does. The rows are not one snapshot."""
+        return self._run(self._read(_keys(keys), strict, timeout))
+
+    async def aget_many(self, keys: Iterable[str], *, strict: bool = False, timeout: float | None = None) -> list[Any]:
+        """Is get_many for asyncio."""
+        return await self._arun(self._read(_keys(keys), strict, timeout))
+
+    def get_list(self, key: str, *, strict: bool = False, timeout: float | None = None) -> list[Row]:
+        """Returns the rows of a table that is declared with `by`."""
+        return _list(key, self._run(self._read((key,), strict, timeout))[0])
+
+    async def aget_list(self, key: str, *, strict: bool = False, timeout: float | None = None) -> list[Row]:
+        """Is get_list for asyncio."""
+        return _list(key, (await self._arun(self._read((key,), strict, timeout)))[0])
+
+    def shard_of(self, key: str, *, timeout: float | None = None) -> int:
+        """Returns the number of the shard to write a key's row to. It asks a node, and follows a move within 2 s."""
+        return int(self._run(read((key,), wire.SHARD_OF, None, self._deadline(timeout)))[0])
+
+    async def ashard_of(self, key: str, *, timeout: float | None = None) -> int:
+        """Is shard_of for asyncio."""
+        return int((await self._arun(read((key,), wire.SHARD_OF, None, self._deadline(timeout))))[0])
+
+    def session(self, token: str = "") -> AbstractContextManager[Session]:
+        """Runs a block, and the tasks that it starts, in a new session. A token resumes that one's session."""
+        tokens = Tokens()
+        Session(tokens).add(token)
+        return entered(tokens)
+
+    @property
+    def current_session(self) -> Session | None:
+        """The session of the calling code, if it has one."""
+        tokens = current.get()
+        return Session(tokens) if tokens else None
+
+    def wrap(self, target: T) -> T:
+        """Makes a psycopg 3 connection or pool, or django.db.connections, tell each session of its writes.
+
+        It returns the same object.
+        """
+        from ._psycopg import Terms, wrap
+
+        terms = Terms(self._timeout, self._shorten_later)
+        if type(target).__module__ == "django.db.utils":
+            from .django import wrap_connections
+
+            wrap_connections(terms)
+        else:
+            wrap(target, terms)
+        return target
+
+    def close(self) -> None:
+        """Fails the waiting reads, and closes this process's connections."""
+        self._closed = True
+        if engine := self._engines.get(os.getpid()):
+            engine.close()
+
+    def __enter__(self) -> "Cache":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _read(self, keys: tuple[str, ...], strict: bool, timeout: float | None) -> Steps[list[Any]]:
+        tokens = current.get()
+        mode: wire.Mode = wire.STRICT if strict else wire.SESSION if tokens else wire.BOUNDED
+        return read(keys, mode, tokens, self._deadline(timeout))
+
+    def _deadline(self, timeout: float | None) -> float:
+        return monotonic() + (self._timeout if timeout is None else _checked(timeout))
+
+    def _run(self, steps: Steps[T]) -> T:
+        engine = self._engines.get(os.getpid()) or self._start()
+        try:
+            while True:
+                engine.wait(next(steps))
+        except StopIteration as stop:
+            result: T = stop.value
+            return result
+
+    async def _arun(self, steps: Steps[T]) -> T:
+        engine = self._engines.get(os.getpid()) or self._start()
+        try:
+            while True:
+                await engine.ended(next(steps))
+        except StopIteration as stop:
+            result: T = stop.value
+            return result
+
+    def _start(self, *, wait: bool = False) -> Engine:
+        """Starts this process's engine. It takes no lock, since a fork may have copied one that was held."""
+        pid, new = os.getpid(), Engine(self._options)
+        with new.dispatcher.lock:
+            if self._closed:
+                raise ClosedError("the cache has been closed")
+            engine = self._engines.setdefault(pid, new)
+            if engine is not new:
+                return engine
+            for parent in self._engines.keys() - {pid}:
+                engine.dispatcher.cluster.inherit(self._engines.pop(parent).dispatcher.cluster)
+        engine.start(wait=wait)
+        return engine
+
+    def _shorten_later(self, tokens: Tokens) -> None:
+        """A write never waits for a node."""
+
+        def work() -> None:
+            with suppress(FreshetError):
+                self._run(shorten(tokens, self._deadline(None)))
+
+        if tokens.claim_shortening():
+            with suppress(RuntimeError):  # No thread can be started.
+                threading.Thread(target=work, name="freshet-shorten", daemon=True).start()
+
+
+def _keys(keys: Iterable[str]) -> tuple[str, ...]:
+    if isinstance(keys, str):
+        raise InvalidError("get_many takes a list of keys, and not one key", keys)
+    return tuple(keys)
+
+
+def _row(key: str, value: Row | list[Row] | None) -> Row | None:
+    if isinstance(value, list):
+        raise InvalidError("the table has a list for each key; read it with get_list", key)
+    return value
+
+
+def _list(key: str, value: Row | list[Row] | None) -> list[Row]:
+    if not isinstance(value, list):
+        raise InvalidError("the table has one row for each key; read it with get", key)
+    return value

@@ -1,0 +1,220 @@
+"""One connection to one node. Only dialing blocks. The dispatcher's lock guards all else."""
+
+import re
+import socket
+import ssl
+import time
+from dataclasses import dataclass, field
+from math import inf
+from typing import Protocol
+
+from . import _wire as wire
+from ._calls import Attempt, Call
+from ._errors import InvalidError
+from ._rows import Tables, with_types
+from ._skew import Skew
+
+_DIAL = 5.0
+_PATIENCE = 0.003
+"""A node is silent once it has owed a reply for this many seconds, and three usual round trips."""
+_MAX_USUAL = 0.1
+_MAX_WAIT_MS = 3000
+_MAX_REPLY_BYTES = 512
+_RECEIVE_BYTES = 64 << 10
+_NOT_READY = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
+
+
+@dataclass(frozen=True)
+class Options:
+    addrs: tuple[str, ...]
+    password: str | None = field(repr=False)
+    tls: ssl.SSLContext | None
+    zone: str | None
+
+
+class RejectionError(Exception):
+    """The node and this client do not belong together, so another dial would fail too."""
+
+
+class Events(Protocol):
+    def held(self, link: "Link", holding: wire.Holding) -> None: ...
+    def answered(self, link: "Link", attempt: Attempt, status: int, token: str, text: bytes) -> None: ...
+
+
+def split_address(addr: str) -> tuple[str, int]:
+    found = re.fullmatch(r"(?:\[(.+)\]|([^:/]+)):(\d{1,5})", addr)
+    if not found or int(found[3]) >= 1 << 16:
+        raise InvalidError(f'the address {addr!r} is not host:port, such as "127.0.0.1:7400"')
+    return found[1] or found[2], int(found[3])
+
+
+def dial(addr: str, options: Options) -> "Link":
+    host, port = split_address(addr)
+    connection = socket.create_connection((host, port), _DIAL)
+    try:
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+        if options.tls:
+            connection = options.tls.wrap_socket(connection, server_hostname=host)
+        connection.sendall(wire.greeting(options.password))
+        with connection.makefile("rb", buffering=0) as stream:
+            _check_reply(stream.readline(_MAX_REPLY_BYTES).decode(errors="replace").strip())
+            length = int.from_bytes(_read_exactly(connection, 4), "little")
+            frames = wire.Inbox().push(length.to_bytes(4, "little") + _read_exactly(connection, min(length, 1 << 22)))
+        if not frames or frames[0][0] != wire.HOLDING:
+            raise ValueError("its first frame is no holding")
+        connection.setblocking(False)
+        return Link(addr, connection, wire.parse_holding(frames[0][1]))
+    except BaseException:
+        connection.close()
+        raise
+
+
+def _check_reply(reply: str) -> None:
+    if not reply:
+        raise ConnectionError("it hung up; do both ends agree on TLS?")
+    if reply.startswith("-NOPROTO"):
+        raise RejectionError("it is older than release 0.6; upgrade the nodes first")
+    if reply.startswith(("-WRONGPASS", "-NOAUTH")):
+        raise RejectionError(f"it says {reply[1:]}")
+    if not reply.startswith("+OK"):
+        raise ConnectionError(f"it replied {reply!r} to the greeting")
+
+
+def _read_exactly(connection: socket.socket, size: int) -> bytes:
+    data = b""
+    while len(data) < size:
+        if not (piece := connection.recv(size - len(data))):
+            raise ConnectionError("it hung up")
+        data += piece
+    return data
+
+
+class Link:
+    def __init__(self, addr: str, connection: socket.socket, holding: wire.Holding) -> None:
+        self.addr = addr
+        self.socket = connection
+        self.holding = holding
+        self.skew = Skew()
+        """The cluster replaces this with the node's own, which outlasts connections."""
+        self.attempts: dict[int, Attempt] = {}
+        self.tables: Tables = {}
+        self.outbox = bytearray()
+        self.open = True
+        self.quiet_since = inf
+        """Since when the node has owed a reply and sent nothing."""
+        self.silent = False
+        self.shunned_until = 0.0
+        self.stalls = 0
+        """How many more of the reads that this node held or refused another node has answered."""
+
+        self._encrypted = isinstance(connection, ssl.SSLSocket)
+        self._inbox = wire.Inbox()
+        self._last_id = 0
+        self._owed = 0
+        """The node replies to each get and ping at once. This counts those that it has yet to."""
+        self._usual = 0.0
+        self._pinged_at: float | None = None
+        self._arrived = 0.0
+        """The node's clock when it got the requests whose replies come next."""
+        self._wall: float | None = None
+        """The node's wall clock at that moment, if that has yet to be compared."""
+
+    @property
+    def patience(self) -> float:
+        return _PATIENCE + 3 * self._usual
+
+    def send(self, call: Call, now: float) -> None:
+        batch = call.batch
+        # The node gives up a little sooner than we do, so that its reason arrives in time.
+        left_ms = (batch.deadline - now) * 1000
+        wait_ms = min(int(left_ms - 20), _MAX_WAIT_MS) if left_ms > 160 else max(int(left_ms * 7 / 8), 0)
+        self._last_id = get_id = (self._last_id + 1) & 0x3FFFFFFF
+        self.attempts[get_id] = Attempt(call, now)
+        self._owed += 1
+        self.outbox += wire.get_frame(get_id, batch.mode, wait_ms, call.key_bytes, batch.token, batch.lot)
+
+    def ping(self, now: float) -> None:
+        """Makes the node owe a reply, so that its silence would show."""
+        if not self._owed:
+            self._owed = 1
+            self._pinged_at = now
+            self.outbox += wire.PING_FRAME
+
+    def flush(self) -> None:
+        """Writes as much of the outbox as the socket takes."""
+        try:
+            while self.outbox:
+                del self.outbox[: self.socket.send(self.outbox)]
+        except _NOT_READY:
+            pass
+        if self.quiet_since == inf:
+            self.quiet_since = time.monotonic()
+
+    def receive(self, events: Events, now: float) -> None:
+        """Handles what the socket has."""
+        while self.open:
+            try:
+                data = self.socket.recv(_RECEIVE_BYTES)
+            except _NOT_READY:
+                return
+            if not data:
+                raise ConnectionError("it hung up")
+            if self.quiet_since < now and self._pinged_at is None:  # A pong may lie unread until the next upkeep.
+                self._time_round_trip(now - self.quiet_since)
+            self.silent = False
+            for kind, body in self._inbox.push(data):
+                if kind == wire.ANSWER:
+                    self._answer(events, body)
+                elif kind == wire.CLOCK:
+                    self._arrived = wire.unpack_nanoseconds(body)[0] / 1e9
+                    if len(body) >= 16:
+                        self._wall = wire.unpack_nanoseconds(body, 8)[0] / 1e9
+                else:
+                    self._handle(events, kind, body)
+                    if not self.open:
+                        return
+            self.quiet_since = now if self._owed else inf
+            # TLS gives one record at a time, and the socket does not show what it has already taken in.
+            if not self._encrypted and len(data) < _RECEIVE_BYTES:
+                return
+
+    def _time_round_trip(self, took: float) -> None:
+        if took > _PATIENCE:  # A stall must not make the next hedge late, so it counts only up to a limit.
+            took = min(took, 2 * self.patience, _MAX_USUAL)
+        self._usual += (took - self._usual) / 16
+
+    def _answer(self, events: Events, body: bytes) -> None:
+        get_id, status, fresh_ms, token, text = wire.parse_answer(body)
+        attempt = self.attempts[get_id]
+        arrived = self._replied(attempt.sent_at) if attempt.held_since is None else attempt.held_since
+        is_row = status <= wire.ABSENT and attempt.call.batch.mode != wire.JOIN
+        if is_row and self.skew.doubts(arrived, fresh_ms / 1000):
+            status = wire.ELSEWHERE
+        events.answered(self, attempt, status, token, text)
+        del self.attempts[get_id]
+
+    def _handle(self, events: Events, kind: int, body: bytes) -> None:
+        """Handles the rarer frames. A newer node may send kinds that this client can do without."""
+        if kind == wire.PENDING:
+            attempt = self.attempts[wire.unpack_id(body)[0]]
+            attempt.held_since = self._replied(attempt.sent_at)
+        elif kind == wire.PONG and self._pinged_at is not None:
+            self._replied(self._pinged_at)
+            self._pinged_at = None
+        elif kind == wire.TYPES:
+            self.tables = with_types(self.tables, body)
+        elif kind == wire.HOLDING:
+            events.held(self, wire.parse_holding(body))
+        elif kind == wire.DRAIN:
+            self.shunned_until = inf
+
+    def _replied(self, sent_at: float) -> float:
+        """Notes a request's first reply, and returns when the request arrived, by the node's clock."""
+        self._owed -= 1
+        if self._wall is None:
+            self.skew.sample(sent_at, self._arrived)
+        else:
+            sent_by_wall = time.time() - (time.monotonic() - sent_at)
+            self.skew.meet(sent_at, self._arrived, sent_by_wall - self._wall)
+            self._wall = None
+        return self._arrived

@@ -1,0 +1,37 @@
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from ._errors import InvalidError
+from ._http import Outgoing
+from ._tokens import Tokens, current, is_well_formed
+
+
+class Session:
+    """One user's line of writes and reads. Its reads reflect its writes, and its reads of a key never go backwards."""
+
+    def __init__(self, tokens: Tokens) -> None:
+        self._tokens = tokens
+
+    @property
+    def token(self) -> str:
+        """All that the session has to remember, as text for a header. cache.session(token) resumes it anywhere."""
+        return self._tokens.text
+
+    def add(self, token: str) -> None:
+        """Makes the session cover another token too, such as one from SELECT freshet.token()."""
+        if not is_well_formed(token):
+            raise InvalidError("the token is malformed; pass on only what Freshet has given")
+        self._tokens.add(token)
+
+    def outgoing(self, method: str) -> Outgoing:
+        """Carries the session to another of your services and back, in one HTTP request."""
+        return Outgoing(self._tokens, method.upper())
+
+
+@contextmanager
+def entered(tokens: Tokens) -> Iterator[Session]:
+    previous = current.set(tokens)
+    try:
+        yield Session(tokens)
+    finally:
+        current.reset(previous)

@@ -1,0 +1,45 @@
+"""PostgreSQL does not tell a client whether a statement wrote: a SELECT may call a function that does.
+
+So every statement counts as a write, unless its text plainly is none. A mistake the other way only costs a token.
+"""
+
+import re
+
+_FLAGS = re.IGNORECASE | re.ASCII
+_NAME = r'[\w$"\x80-\U0010ffff]'
+
+_reading_start = re.compile(
+    r"[\s(]*(?:select|with|values|table|show|begin|start|commit|end|rollback|abort|savepoint|release|set|reset)\b",
+    _FLAGS,
+)
+_writing_sign = re.compile(r"\b(?:insert|update|delete|merge|into|prepared)\b|;\s*\S|\.\s*\w+\s*\(", _FLAGS)
+"""Words that write, a second statement, and a call into some schema."""
+_called_name = re.compile(rf"(?<!{_NAME})({_NAME}+)\s*\(", _FLAGS)
+_comment = re.compile(r"--|/\*")
+_committing_word = re.compile(r"\b(?:commit|end)\b", _FLAGS)
+_query_start = re.compile(r"[\s(]*(?:select|with|insert|update|delete|merge)\b", _FLAGS)
+_second_statement = re.compile(r";\s*\S")
+
+_HARMLESS = frozenset(
+    """select from where and or not in any all some exists on using join lateral as by having values when then else case
+    between like ilike union intersect except distinct over filter limit offset array row cast extract coalesce nullif
+    greatest least materialized count sum avg min max now lower upper length abs round concat substring date_trunc
+    unnest array_agg string_agg row_number rank to_json to_jsonb row_to_json json_agg jsonb_agg json_build_object
+    jsonb_build_object json_build_array jsonb_build_array""".split()  # noqa: SIM905
+)
+"""Keywords and built-in functions that may stand before a bracket in a read."""
+
+
+def may_write(sql: str) -> bool:
+    if not _reading_start.match(sql) or _writing_sign.search(sql):
+        return True
+    comment = _comment.search(sql)
+    if comment and "(" in sql[comment.start() :]:  # It could stand between a function's name and its bracket.
+        return True
+    return any(name.lower() not in _HARMLESS for name in _called_name.findall(sql))
+
+
+def may_commit(sql: str) -> bool:
+    """Whether a text may commit a transaction block. The END of a CASE in a single query does not."""
+    is_one_query = _query_start.match(sql) and not _second_statement.search(sql)
+    return not is_one_query and bool(_committing_word.search(sql))

@@ -1,0 +1,4 @@
+tables:
+  - trips
+  - samples
+  - {name: stops, by: [trip], order: [number], max_rows: 8}

@@ -1,0 +1,199 @@
+"""Tests against scripted nodes, for what a real one cannot be made to do on cue."""
+
+import asyncio
+import json
+import signal
+import socket
+import struct
+import threading
+import time
+from base64 import b64encode
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from typing import Literal
+
+import pytest
+
+import freshet
+from freshet import _wire as wire
+from sandbox import PATIENCE, eventually
+
+Reply = int | Literal["hold", "freeze", "garble"]
+"""A status, or else what the node does in place of answering."""
+
+
+def frame(kind: int, body: bytes = b"") -> bytes:
+    return struct.pack("<IB", len(body) + 1, kind) + body
+
+
+class FakeNode:
+    """Holds every key. Its rows name its zone."""
+
+    def __init__(self, zone: str) -> None:
+        self.zone = zone
+        self.reply: Reply = wire.FOUND
+        self.cluster = "1"
+        self.lost_ns = 0
+        self.packets: list[int] = []
+        """How many gets each packet had."""
+        self.connections: list[socket.socket] = []
+        self.server = socket.create_server(("127.0.0.1", 0))
+        self.addr = f"127.0.0.1:{self.server.getsockname()[1]}"
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def hang_up(self) -> None:
+        for connection in self.connections:
+            with suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
+
+    def _accept(self) -> None:
+        with suppress(OSError):
+            while True:
+                self.connections.append(self.server.accept()[0])
+                threading.Thread(target=self._serve, args=[self.connections[-1]], daemon=True).start()
+
+    def _serve(self, connection: socket.socket) -> None:
+        ranges = b64encode(b"\xff" * 128).decode()
+        holding = {"name": self.zone, "zone": self.zone, "group": 0, "ranges": ranges, "addrs": []}
+        holding |= {"cluster": self.cluster, "databases": [self.cluster]}
+        inbox, wall = wire.Inbox(), True
+        with connection, suppress(OSError):
+            connection.recv(512)
+            connection.sendall(b"+OK read\r\n" + frame(wire.HOLDING, json.dumps(holding).encode()))
+            while frames := inbox.push(connection.recv(1 << 20)):
+                self.packets += filter(None, [sum(kind == wire.GET for kind, _ in frames)])
+                if self.reply == "freeze":
+                    continue
+                clocks = [time.monotonic_ns() - self.lost_ns, *([time.time_ns()] if wall else [])]
+                wall = False
+                clock = frame(wire.CLOCK, struct.pack(f"<{len(clocks)}q", *clocks))
+                replies = [frame(wire.PONG) if kind == wire.PING else self._answer(body) for kind, body in frames]
+                connection.sendall(clock + b"".join(replies))
+
+    def _answer(self, get: bytes) -> bytes:
+        if isinstance(self.reply, str):
+            return frame(wire.PENDING if self.reply == "hold" else wire.ANSWER, get[:4])
+        text = json.dumps({"from": self.zone}) if self.reply == wire.FOUND else f"{self.zone} is too busy"
+        return frame(wire.ANSWER, get[:4] + struct.pack("<BHH", self.reply, 1900, 0) + text.encode())
+
+
+class Pair:
+    def __init__(self) -> None:
+        self.near, self.far = FakeNode("near"), FakeNode("far")
+        self.cache = freshet.connect([self.near.addr, self.far.addr], zone="near", timeout=PATIENCE)
+        eventually("the near node is read", lambda: self.cache.get("t:1") == {"from": "near"})
+
+
+@pytest.fixture
+def pair() -> Iterator[Pair]:
+    pair = Pair()
+    with pair.cache, pair.near.server, pair.far.server:
+        yield pair
+        for node in (pair.near, pair.far):
+            node.server.shutdown(socket.SHUT_RDWR)
+
+
+Get = Callable[..., object]
+
+
+@pytest.fixture(params=["blocking", "asyncio"])
+def get(pair: Pair, request: pytest.FixtureRequest) -> Get:
+    if request.param == "blocking":
+        return lambda **options: pair.cache.get("t:1", **options)
+    return lambda **options: asyncio.run(pair.cache.aget("t:1", **options))
+
+
+@pytest.mark.parametrize("reply", ["freeze", "hold", "garble", wire.ELSEWHERE])
+def test_another_node_answers_for_one_that_does_not(pair: Pair, get: Get, reply: Reply) -> None:
+    pair.near.reply = reply
+    assert get() == {"from": "far"}
+    pair.near.reply = wire.FOUND
+    pair.near.hang_up()
+    eventually("the near node is read again", lambda: get() == {"from": "near"})
+
+
+def test_a_silent_node_is_left_before_its_connection_is(pair: Pair, get: Get, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("freshet._dispatch._HANG_UP", float("inf"))
+    pair.near.reply = "freeze"
+    assert get() == {"from": "far"}
+
+
+def test_a_refusal_gives_its_reason(pair: Pair, get: Get) -> None:
+    pair.near.reply = pair.far.reply = wire.REFUSED
+    with pytest.raises(freshet.RefusedError, match="is too busy") as caught:
+        get()
+    assert (caught.value.retryable, caught.value.key) == (True, "t:1")
+
+
+@pytest.mark.parametrize("reply", ["hold", "freeze", wire.ELSEWHERE])
+def test_a_read_fails_at_its_deadline(pair: Pair, get: Get, reply: Reply, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("freshet._waiting._GRACE", 10 * PATIENCE)
+    pair.near.reply = pair.far.reply = reply
+    with pytest.raises((freshet.RefusedError, freshet.UnavailableError), match="in time"):
+        get(timeout=0.05)
+
+
+def test_a_node_whose_clock_stood_still_is_not_believed(pair: Pair, get: Get) -> None:
+    pair.near.lost_ns = 1000 * 10**9
+    assert get() == {"from": "far"}
+
+
+def test_a_node_of_another_cluster_is_not_read(pair: Pair) -> None:
+    pair.near.cluster = "2"
+    pair.near.hang_up()
+    eventually("the stranger is dialed twice", lambda: len(pair.near.connections) > 2)
+    assert pair.cache.get("t:1") == {"from": "far"}
+
+
+def test_closing_fails_the_waiting_reads(pair: Pair, get: Get) -> None:
+    pair.near.reply = pair.far.reply = "hold"
+    with ThreadPoolExecutor(3) as threads:
+        pair.near.packets.clear()
+        pair.far.packets.clear()
+        reads = [threads.submit(get) for _ in range(3)]
+        eventually("the reads are held", lambda: sum(pair.near.packets + pair.far.packets) >= 3)
+        pair.cache.close()
+    assert [type(read.exception()) for read in reads] == [freshet.ClosedError] * 3
+    with pytest.raises(freshet.ClosedError):
+        get()
+
+
+def test_the_reads_of_one_turn_of_the_loop_share_packets(pair: Pair) -> None:
+    async def together() -> list[freshet.Row | None]:
+        return await asyncio.gather(*(pair.cache.aget(f"t:{i}") for i in range(100)))
+
+    assert all(asyncio.run(together()))
+    assert max(pair.near.packets + pair.far.packets) > 1
+
+
+def test_an_interrupted_or_cancelled_read_harms_no_other(pair: Pair) -> None:
+    def interrupt(*_: object) -> None:
+        raise KeyboardInterrupt
+
+    async def cancelled() -> None:
+        with pytest.raises(asyncio.TimeoutError):
+            await asyncio.wait_for(pair.cache.aget("t:1"), 0.01)
+
+    pair.near.reply = pair.far.reply = "hold"
+    asyncio.run(cancelled())
+    before = signal.signal(signal.SIGALRM, interrupt)
+    try:
+        with pytest.raises(KeyboardInterrupt):  # noqa: PT012
+            signal.setitimer(signal.ITIMER_REAL, 0.02)
+            pair.cache.get("t:1")
+    finally:
+        signal.signal(signal.SIGALRM, before)
+    pair.near.reply = pair.far.reply = wire.FOUND
+    with ThreadPoolExecutor(2) as threads:
+        assert all(threads.map(pair.cache.get, ["t:1"] * 20))
+
+
+def test_connecting_fails_without_a_node_unless_it_is_put_off() -> None:
+    with socket.socket() as unused:
+        unused.bind(("127.0.0.1", 0))
+        addr = f"127.0.0.1:{unused.getsockname()[1]}"
+        with pytest.raises(freshet.UnavailableError, match=addr):
+            freshet.connect(addr)
+        with freshet.connect(addr, wait=False, timeout=0.05) as cache, pytest.raises(freshet.UnavailableError):
+            cache.get("t:1")

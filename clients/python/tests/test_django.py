@@ -1,0 +1,187 @@
+import asyncio
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import django
+import psycopg
+import pytest
+from asgiref.sync import sync_to_async
+from django.conf import settings
+from django.db import connections, models, transaction
+from django.http import HttpResponse, HttpResponseRedirect, StreamingHttpResponse
+from django.test import AsyncClient, Client
+from django.urls import path
+
+import freshet
+from freshet._http import digest
+from sandbox import DYING, Sandbox, astatus_of, kinds, other_database, status_of
+
+View = Callable[[], Any]
+views: list[View] = []
+
+
+async def async_view(_: object) -> Any:
+    return await views[-1]()
+
+
+urlpatterns = [path("", lambda _: views[-1]()), path("async", async_view)]
+
+
+@pytest.fixture(scope="module")
+def model(box: Sandbox) -> Iterator[Any]:
+    server = psycopg.conninfo.conninfo_to_dict(box.dsn())
+    plain = {name.upper(): server.get(name, "") for name in ["host", "port", "user", "password"]}
+    plain |= {"ENGINE": "django.db.backends.postgresql", "NAME": server["dbname"]}
+    pooled = {**plain, "OPTIONS": {"pool": {"min_size": 1}, "server_side_binding": True}}
+    settings.configure(
+        DATABASES={"default": plain, "pooled": pooled, "other": {**plain, "NAME": "template1"}},
+        MIDDLEWARE=["freshet.django.Middleware"],
+        ROOT_URLCONF=__name__,
+        ALLOWED_HOSTS=["testserver"],
+    )
+    django.setup()
+    meta = type("Meta", (), {"app_label": "tests", "db_table": "trips"})
+    fields = {"id": models.BigIntegerField(primary_key=True), "status": models.TextField()}
+    yield type("Trip", (models.Model,), {"__module__": __name__, "Meta": meta, **fields})
+    connections.close_all()
+    connections["pooled"].close_pool()
+
+
+@pytest.fixture(autouse=True)
+def _set_up(model: Any, box: Sandbox, cache: freshet.Cache) -> None:
+    cache.wrap(connections)  # The middleware does this too, but would give a token only a second.
+
+
+def request(view: View, token: str = "", method: str = "POST", **headers: str) -> Any:
+    views.append(lambda: view() or HttpResponse())
+    return Client().generic(method, "/", headers={"Freshet-Token": token, **headers})
+
+
+def saved(trips: Any, trip: int) -> None:
+    row = trips.get(id=trip)
+    row.status = "new"
+    row.save()
+
+
+def in_nested_blocks(trips: Any, trip: int) -> None:
+    with transaction.atomic(using=trips.db), transaction.atomic(using=trips.db):
+        trips.update_or_create(id=trip, defaults={"status": "new"})
+
+
+def updated(trips: Any, trip: int) -> None:
+    assert trips.filter(id=trip).update(status="new") == 1
+
+
+def in_bulk(trips: Any, trip: int) -> None:
+    trips.bulk_update([trips.model(trip, "new")], ["status"])
+
+
+@pytest.mark.parametrize("database", ["default", "pooled"])
+@pytest.mark.parametrize("write", [saved, in_nested_blocks, updated, in_bulk])
+def test_the_next_request_sees_a_write(cache: freshet.Cache, model: Any, trip: int, write: Any, database: str) -> None:
+    wrote = request(lambda: write(model.objects.using(database), trip))
+    token = wrote["Freshet-Token"]
+    assert (kinds(token), wrote["Freshet-Token-Replaces"]) == ({"token"}, digest(""))
+    read = request(lambda: HttpResponse(status_of(cache, trip)), token)
+    assert (read.content, read["Freshet-Token-Replaces"]) == (b"new", digest(token))
+    assert cache.current_session is None
+    assert request(lambda: HttpResponse(model.objects.using(database).count()))["Freshet-Token"] == ""
+
+
+def test_the_middleware_alone_wraps_connections(model: Any, trip: int) -> None:
+    from django.db.backends.signals import connection_created
+
+    from freshet.django import _wrap
+
+    assert connection_created.disconnect(_wrap)
+    connections.close_all()
+    assert request(lambda: updated(model.objects, trip))["Freshet-Token"]
+
+
+def test_a_commit_hook_sees_the_write(cache: freshet.Cache, model: Any, trip: int) -> None:
+    seen = []
+    with cache.session(), transaction.atomic():
+        updated(model.objects, trip)
+        transaction.on_commit(lambda: seen.append(status_of(cache, trip)))
+    assert seen == ["new"]
+
+
+def test_an_async_view_sees_its_write(cache: freshet.Cache, model: Any, trip: int) -> None:
+    async def view() -> Any:
+        await model.objects.filter(id=trip).aupdate(status="new")
+        await sync_to_async(connections.close_all)()
+        return HttpResponse(await astatus_of(cache, trip))
+
+    views.append(view)
+    response = asyncio.run(AsyncClient().post("/async"))
+    assert (response.content, response["Freshet-Token-Replaces"]) == (b"new", digest(""))
+
+
+def test_a_streamed_body_has_the_session(cache: freshet.Cache, model: Any, trip: int) -> None:
+    def view() -> Any:
+        updated(model.objects, trip)
+        return StreamingHttpResponse(status_of(cache, trip) for _ in range(2))
+
+    for chunk in request(view).streaming_content:
+        assert (chunk, cache.current_session) == (b"new", None)
+
+
+def test_a_connection_that_dies_during_the_token_fails_no_atomic_block(box: Sandbox) -> None:
+    def view() -> None:
+        with transaction.atomic(using="other"), connections["other"].cursor() as cursor:
+            cursor.execute("INSERT INTO freshet.rows VALUES (1)")
+
+    with other_database(box, DYING):
+        response = request(view)
+    assert (response.status_code, kinds(response["Freshet-Token"])) == (200, {"strict"})
+
+
+def test_a_malformed_token_is_refused_and_replaced() -> None:
+    response = request(pytest.fail, "nonsense")
+    assert (response.status_code, response["Freshet-Token"]) == (400, "")
+    assert response["Freshet-Token-Replaces"] == digest("nonsense")
+
+
+@pytest.mark.parametrize(("kind", "status"), [(freshet.RefusedError, 503), (freshet.WriteLostError, 409)])
+def test_a_failed_read_has_a_status_and_a_token(kind: type[freshet.FreshetError], status: int) -> None:
+    def view() -> None:
+        raise kind("why")
+
+    response = request(view, "f1.0.1.1.1")
+    assert (response.status_code, response["Freshet-Token"]) == (status, "f1.0.1.1.1")
+
+
+def test_a_response_that_others_may_get_names_no_key() -> None:
+    token = "f1.0.1.1.100.dHJpcHM6NDI"
+    assert request(HttpResponse, token, "GET")["Freshet-Token"] == "f1.0.1.1.100"
+    assert request(HttpResponse, token, "POST")["Freshet-Token"] == token
+
+
+@pytest.mark.parametrize(("parts", "only_additions"), [(300, True), (600, False)])
+def test_a_long_token_is_cut_to_fit(parts: int, only_additions: bool) -> None:
+    token = ",".join(f"f1.{shard}.1.1.100" for shard in range(parts))
+    response = request(HttpResponse, token, "GET")
+    assert len(response["Freshet-Token"]) <= 3 << 10
+    assert "strict" in kinds(response["Freshet-Token"])
+    assert response["Freshet-Token-Replaces"] == ("" if only_additions else digest(token))
+    assert response.get("Cache-Control") == ("no-store" if only_additions else None)
+
+
+@pytest.mark.parametrize(
+    ("location", "moved"), [("http://testserver/a", "/a"), ("http://testserver//a", "http://testserver//a")]
+)
+def test_a_redirect_is_shown_to_a_script_that_asks(location: str, moved: str) -> None:
+    headers = {"Freshet-Location": "1", "Host": "testserver"}
+    response = request(lambda: HttpResponseRedirect(location), "", "POST", **headers)
+    assert (response.get("Location"), response["Freshet-Location"]) == (None, moved)
+
+
+def test_a_call_to_another_service_brings_its_write_back(cache: freshet.Cache, model: Any, trip: int) -> None:
+    with cache.session() as session:
+        with session.outgoing("post") as call:
+            call.merge(request(lambda: updated(model.objects, trip), call.headers["Freshet-Token"]).headers)
+        assert kinds(session.token) == {"token"}
+        assert status_of(cache, trip) == "new"
+    with cache.session() as session, pytest.raises(TimeoutError), session.outgoing("POST"):
+        raise TimeoutError
+    assert kinds(session.token) == {"strict"}

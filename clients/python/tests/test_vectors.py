@@ -1,0 +1,115 @@
+import json
+import pickle
+import random
+from datetime import date, datetime, timedelta, timezone
+from typing import Any
+from uuid import UUID
+
+import pytest
+from django.http.response import ResponseHeaders
+
+import freshet
+from freshet import _http, _statements, _tokens, _wire
+from sandbox import ROOT, kinds
+
+VECTORS = json.loads((ROOT / "clients/testdata/vectors.json").read_text())
+
+
+def each(name: str) -> pytest.MarkDecorator:
+    return pytest.mark.parametrize("case", VECTORS[name])
+
+
+@each("slots")
+def test_slot(case: Any) -> None:
+    assert _wire.slot_of(case["key"].encode()) == case["slot"]
+
+
+@each("digests")
+def test_digest(case: Any) -> None:
+    assert _http.digest(case["token"]) == case["digest"]
+
+
+@each("gets")
+def test_get(case: Any) -> None:
+    key, token = case["key"].encode(), case["token"].encode()
+    assert _wire.get_frame(case["id"], case["mode"], case["wait_ms"], key, token, case["lot"]).hex() == case["hex"]
+
+
+def test_answers_are_read_however_the_stream_is_cut() -> None:
+    cases = VECTORS["answers"]
+    stream = b"".join(bytes.fromhex(case["hex"]) for case in cases)
+    for size in range(1, len(stream) + 1):
+        inbox = _wire.Inbox()
+        frames = [frame for at in range(0, len(stream), size) for frame in inbox.push(stream[at : at + size])]
+        assert [_wire.parse_answer(body) for _, body in frames] == [
+            (case["id"], case["status"], case["fresh_ms"], case["token"], case["text"].encode()) for case in cases
+        ]
+
+
+def test_a_garbled_stream_gives_frames_or_an_error_that_drops_the_link() -> None:
+    from freshet._dispatch import _LINK_FAILURES
+
+    stream = b"".join(bytes.fromhex(case["hex"]) for case in VECTORS["answers"])
+    chance, refused = random.Random(1), 0
+    for _ in range(5000):
+        garbled = bytearray(stream)
+        garbled[chance.randrange(len(stream))] = chance.randrange(256)
+        try:
+            for _, body in _wire.Inbox().push(bytes(garbled)):
+                assert _wire.parse_answer(body)[1] <= _wire.LOST
+        except _LINK_FAILURES:
+            refused += 1
+    assert refused
+
+
+@each("strict_parts")
+def test_strict_part(case: Any) -> None:
+    assert _tokens.strict_part(_tokens.parts_of(case["held"]), case["unix_ms"] * 10**6) == case["part"]
+
+
+@each("sessions")
+def test_session(case: Any) -> None:
+    tokens, reads = _tokens.Tokens(), {}
+    for step in case["steps"]:
+        if "add" in step:
+            tokens.add(step["add"])
+        elif "begin" in step:
+            reads[step["begin"]] = tokens.begin()
+        elif "lost" in step:
+            tokens.forget(reads[step["lost"]], step["token"])
+        else:
+            assert tokens.advance(reads[step["answer"]], step["token"]) != step.get("repeat", False)
+        if "holds" in step:
+            assert sorted(_tokens.parts_of(tokens.text)) == step["holds"]
+
+
+def test_a_session_past_the_limit_gets_the_strict_part() -> None:
+    tokens = _tokens.Tokens(",".join(f"f1.0.1.1.{lsn:x}" for lsn in range(5000)))
+    assert len(tokens.text) < 32768
+    assert kinds(tokens.text) == {"token", "strict"}
+
+
+@each("responses")
+def test_response(case: Any) -> None:
+    assert _http.may_be_shared(case["method"], ResponseHeaders(case["headers"])) == case["shared"]
+
+
+@each("statements")
+def test_statement(case: Any) -> None:
+    assert _statements.may_write(case["sql"]) == case["may_write"]
+
+
+def test_keys_are_spelled() -> None:
+    at = datetime(2024, 2, 29, 11, 0, 0, 250_000, timezone(timedelta(hours=1)))
+    assert freshet.key("t", "a:%") == "t:a:%"
+    assert freshet.key("t", "a:%", 7, b"\xff", date(2024, 2, 29)) == "t:a%3A%25:7:ff:2024-02-29"
+    assert freshet.key("t", at) == "t:2024-02-29T10:00:00.25Z"
+    assert freshet.key("t", datetime(2020, 1, 10)) == "t:2020-01-10T00:00:00"
+    assert freshet.key("t", UUID(int=255)) == "t:00000000-0000-0000-0000-0000000000ff"
+    with pytest.raises(freshet.InvalidError):
+        freshet.key("t", 1.5)  # type: ignore[arg-type]
+
+
+def test_an_error_crosses_processes() -> None:
+    error = pickle.loads(pickle.dumps(freshet.RefusedError("too busy", "trips:1")))
+    assert (error.code, error.retryable, error.reason, error.key) == ("refused", True, "too busy", "trips:1")
