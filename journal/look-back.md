@@ -55,6 +55,18 @@ The two bounds are a choice. A watched crash now gives a needless alarm if the p
 Two brief physical connections from each keeper after a crash or a promotion, and again for nodes that ask later. A read whose token is past the last record waits for them. That was not timed on real servers.
 If no keeper answers, as 0.5's do not, it waits 2.5 s.
 
+The simulator counts an alarm as needless if no shard had lost any log. Each history had 1,500 seeds from 62,000,000.
+
+| History | All `LOST`, before and after | Needless | Seeds that the judge fails for one | Parts that a look-back's cut lost |
+| --- | --- | --- | --- | --- |
+| Random faults | 2,314, 2,135 | 199, 257 | 0, 0 | 0 |
+| Random promotions | 5,786, 5,543 | 143, 252 | 1, 1 | 0 |
+| Clean stops | 4,349, 4,158 | 1,127, 1,132 | 2, 6 | 5, in 3 seeds |
+
+No seed gave a wrong read. The needless alarms rose, but the two runs are a poor comparison: new messages make a seed tell another story, other changes came between them, and the alarms of the first two rows came from only 47 seeds.
+So a build that marked each cut gave the last column. Of the five seeds that newly fail, only 62000415 does so for a look-back.
+There a replica had passed on the log of a run that no node saw, and a reader had got that position in the earlier run's name. The cut is right, and the name is not: see [U302](bugs/U302.md).
+
 ## Tests
 
 `TestLookbacks` in the simulator fails with the flaws `lookback` and `rollback`. On real servers, `test/e2e/lookback_test.go` has the losses and the ordinary crashes.
