@@ -11,7 +11,6 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/client/compare"
-	"github.com/freshet/freshet/internal/model/token"
 )
 
 // GetOn returns a key's row, or nil if there is none, from the application's query or from Freshet. Pools are those of the key's shard.
@@ -90,11 +89,7 @@ func (r *Rollout) getForLending(ctx context.Context, key string) (freshet.Row, e
 	if user == nil {
 		return r.client.Get(ctx, key)
 	}
-	row, err := user.On(r.client).Get(ctx, key)
-	if written := token.WritesAsSeen(token.InsidesFrom(ctx).Session.Begin().Text); err == nil && written != "" {
-		err = user.Add(written)
-	}
-	return row, err
+	return user.On(r.client).Get(ctx, key)
 }
 
 // lentQuery is the query of one call of GetOn or ListOn.

@@ -114,7 +114,7 @@ func (r read[Answer]) fail(err error) (none Answer, _ error) {
 	return none, err
 }
 
-func (r read[Answer]) get(ctx context.Context, s *session, strict bool) (row freshet.Row, err error) {
+func (r read[Answer]) get(ctx context.Context, s *session, strict bool) (freshet.Row, error) {
 	if s == nil {
 		return r.client.Get(ctx, r.key)
 	}
@@ -123,14 +123,9 @@ func (r read[Answer]) get(ctx context.Context, s *session, strict bool) (row fre
 		s.note(token.FromReplica)
 	}
 	if strict || s.leavesReplica() {
-		row, err = s.reader.GetStrict(ctx, r.key)
-	} else {
-		row, err = s.reader.Get(ctx, r.key)
+		return s.reader.GetStrict(ctx, r.key)
 	}
-	if written := token.WritesAsSeen(s.tokens.Begin().Text); err == nil && written != "" {
-		err = s.reader.Add(written)
-	}
-	return row, err
+	return s.reader.Get(ctx, r.key)
 }
 
 func (r read[Answer]) fallBack(ctx context.Context, s *session, failure error) (Answer, error) {

@@ -174,22 +174,20 @@ func TestNoFallbackHidesALostWriteOrPassesTheLimit(t *testing.T) {
 }
 
 func TestASessionFallsBackOnlyOnceThePrimaryShowsWhatItSaw(t *testing.T) {
-	for _, held := range []string{seen, written} {
-		stalled := "3/1"
-		fake, r := start(t, rollout.Options{Share: 1, Primaries: primaryWith(func() string { return stalled })})
-		fake.Fail("trips:2", freshet.ErrRefused)
-		session, _ := fake.Client.ResumeSession(held)
-		ctx := freshet.WithSession(t.Context(), session)
-		if _, err := rollout.Get(ctx, r, "trips:1", server); err != nil {
-			t.Fatal(err)
-		}
-		if trip, err := rollout.Get(ctx, r, "trips:2", server); !freshet.Retryable(err) {
-			t.Errorf("%s, beside a stalled commit: got %v, %v", held, trip, err)
-		}
-		stalled = ""
-		if _, err := rollout.Get(ctx, r, "trips:2", server); err != nil || r.Stats().FellBack != 1 {
-			t.Errorf("%s: got %v; %v", held, err, r.Stats())
-		}
+	stalled := "3/1"
+	fake, r := start(t, rollout.Options{Share: 1, Primaries: primaryWith(func() string { return stalled })})
+	fake.Fail("trips:2", freshet.ErrRefused)
+	session, _ := fake.Client.ResumeSession(seen)
+	ctx := freshet.WithSession(t.Context(), session)
+	if _, err := rollout.Get(ctx, r, "trips:1", server); err != nil {
+		t.Fatal(err)
+	}
+	if trip, err := rollout.Get(ctx, r, "trips:2", server); !freshet.Retryable(err) {
+		t.Errorf("beside a stalled commit: got %v, %v", trip, err)
+	}
+	stalled = ""
+	if _, err := rollout.Get(ctx, r, "trips:2", server); err != nil || r.Stats().FellBack != 1 {
+		t.Errorf("got %v; %v", err, r.Stats())
 	}
 }
 

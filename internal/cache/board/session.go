@@ -89,13 +89,14 @@ func Version(meta *memory.Meta) wal.Position {
 	return wal.Position{Timeline: meta.Timeline, LSN: meta.Upper}
 }
 
-// Remembers reports whether some part already asks for a version of the key that another names.
+// Remembers reports whether some part already says that the session has seen a version of the key that another names.
+// A writer's part does not: it may lie past a commit of another's that the primary has yet to show, and rollout waits only for what was seen.
 func Remembers(parts []token.Part, seen *token.Part, version wal.LSN) bool {
 	for i := range parts {
 		p := &parts[i]
 		sameShard := p.Shard == seen.Shard && p.Badge == seen.Badge && p.Epoch >= seen.Epoch
 		sameLog := p.Incarnation == seen.Incarnation && p.Position.Timeline == seen.Position.Timeline
-		if sameShard && sameLog && !p.Queried() && p.Place().LSN >= version && (len(p.Key) == 0 || bytes.Equal(p.Key, seen.Key)) {
+		if sameShard && sameLog && p.Seen() && p.Position.LSN >= version && (len(p.Key) == 0 || bytes.Equal(p.Key, seen.Key)) {
 			return true
 		}
 	}

@@ -43,14 +43,3 @@ func Seen(held string) []Part {
 	parts, _ := Parse(nil, []byte(held)) // A node refuses a token that cannot be read.
 	return slices.DeleteFunc(parts, func(p Part) bool { return !p.Seen() })
 }
-
-// WritesAsSeen returns what to add to a token after a read, for Seen to cover that read. A node adds no part for a row
-// that a writer's part covers already, though that position may be past commits of others which are not yet acknowledged.
-func WritesAsSeen(held string) string {
-	parts, _ := Parse(nil, []byte(held)) // A node refuses a token that cannot be read.
-	parts = slices.DeleteFunc(parts, func(p Part) bool { return !p.Exact || p.Open() })
-	for i := range parts {
-		parts[i].Exact, parts[i].Database = false, 0
-	}
-	return string(Append(nil, parts))
-}
