@@ -83,11 +83,14 @@ func partText(part token.Part) string { return string(token.Append(nil, []token.
 // replaceCookies sets what the request's cookies lacked of a token, and removes those that it has done with.
 func (w *tokenWriter) replaceCookies(text string) {
 	parts, _ := token.Parse(nil, []byte(token.WithoutKeys(text))) // A session's own token is well formed.
-	if w.greets() {
+	greets := w.mayGreet()
+	if greets {
 		w.setCookieIn(scope{}, jarCookie, "1", cookieLife)
 	}
 	widest := scope{domain: w.domains[len(w.domains)-1]}
-	w.offerDomain(text)
+	if greets || token.Without(text, (*token.Part).OfDirectRead) != "" {
+		w.offerDomain(text)
+	}
 	outdated := maps.Clone(w.cookies)
 	delete(outdated, recentCookie) // That one only expires, since a later response may have renewed it.
 	var positions, reports []string

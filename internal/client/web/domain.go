@@ -43,8 +43,7 @@ func markCookie(domain string) string { return markPrefix + digest(domain) }
 // offerDomain sets the marks. Until they come back, it leaves a long token to the host, which always takes it.
 func (w *tokenWriter) offerDomain(text string) {
 	domain, mark := w.cookieDomain, markCookie(w.cookieDomain)
-	needed := text != "" || w.greets()
-	if domain == "" || !needed || hasCookie(w.request, mark, domainMark) {
+	if domain == "" || hasCookie(w.request, mark, domainMark) {
 		return
 	}
 	if len(w.domains) > 1 {

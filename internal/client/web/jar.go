@@ -1,6 +1,7 @@
 package web
 
 import (
+	"math/rand/v2"
 	"net/http"
 	"strings"
 )
@@ -64,8 +65,17 @@ func (w *tokenWriter) partitions() bool {
 	return w.jar == jarInDoubt && isSecure(w.request) && !opensTab(w.request)
 }
 
-// greets reports whether the response is to find out which cookies the browser keeps. A newcomer's is not if it
-// asks to be cached, since many caches keep no response that sets a cookie.
-func (w *tokenWriter) greets() bool {
-	return w.jar == jarInDoubt || (w.jar == newcomer && !mayBeShared("", w.Header()))
+// mayGreet decides whether the response is to find out which cookies the browser keeps. Many caches keep no response that sets a cookie.
+func (w *tokenWriter) mayGreet() bool {
+	asksToBeShared := mayBeShared("", w.Header())
+	switch {
+	case w.jar == newcomer:
+		return !asksToBeShared
+	case w.jar != jarInDoubt:
+		return false
+	case asksToBeShared && isRead(w.request.Method) && !isStaleAtOnce(w.Header()):
+		// A cache that strips requests' cookies would never keep the page if all were greeted. A browser would read strictly for good if none were.
+		return rand.IntN(2) == 0
+	}
+	return true
 }

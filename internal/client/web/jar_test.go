@@ -106,3 +106,22 @@ func TestAFirstWritesPartitionedCookieMovesToTheMainJar(t *testing.T) {
 		t.Errorf("after the page's next response the main jar has %q, and the partition %v", got, partition)
 	}
 }
+
+// Such a cache is nginx, or a CDN, in front of pages that it asks for without the visitor's cookies.
+func TestACacheThatKeepsNoCookieGetsAResponseToKeepAndABrowserItsGreeting(t *testing.T) {
+	const tries = 64
+	client := connect(t, freshet.Options{CookieDomain: "shop.test"}, nil)
+	for control, alwaysGreets := range map[string]bool{"public, max-age=60": false, "no-cache": true, "private, max-age=60": true, "": true} {
+		greetings := 0
+		for range tries {
+			request, response := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
+			withHeaders(http.MethodGet, ownFetch)(request)
+			response.Header().Set("Cache-Control", control)
+			client.CookieMiddleware(adding(t, "")).ServeHTTP(response, request)
+			greetings += min(1, len(response.Result().Cookies()))
+		}
+		if greetings == 0 || (greetings == tries) != alwaysGreets {
+			t.Errorf("with Cache-Control %q, %d of %d responses set a cookie", control, greetings, tries)
+		}
+	}
+}
