@@ -58,7 +58,7 @@ func (s *Session) split(shard keyspace.Shard) bool {
 	return s.client != nil && s.client.dispatcher != nil && s.client.dispatcher.Split(shard)
 }
 
-func (s *Session) primaries(shard keyspace.Shard) []token.Incarnation {
+func (s *Session) primaries(shard keyspace.Shard) []token.Primary {
 	if s.client == nil || s.client.dispatcher == nil {
 		return nil
 	}

@@ -26,7 +26,8 @@ The same holds for an old primary: with a shed token, nothing on its connection 
 | Keep a position in the token for good | A row that is over 2 s old gives none, and Redis clients shed it anyway. |
 | Ask a node about a position past the log's end | It raises false alarms of loss, and a quorum's failover excuses it. |
 | Go by the frame that says "two primaries" | It is a sign of trouble, and is silent about an unlisted server. |
-| **Nodes name the run that they have a proof of, in a frame of its own** | Chosen. A node with no proof names none, so broken nodes do not block the way back to SQL. |
+| Nodes name the run that they have a proof of, in a frame of its own | The old primary [passed while its successor was down](bugs/unproved-successor.md). |
+| **Nodes name the last run that they followed, its timeline, and whether they have a proof** | Chosen. With no proof only earlier timelines are refused, so broken nodes do not block the way back to SQL. |
 
 A replica cannot name its primary's run. It has replayed that run's note, though, and `freshet.followed_timeline` shows that it has not since turned to a successor that has yet to make one.
 
@@ -60,7 +61,7 @@ One session read one row 500 times from idle local servers, in three rounds, on 
 
 ## What is left
 
-- While no node has a proof, an old primary passes for the only one with a session whose token names nothing of its successor. A healthy primary gives the same answers, and to refuse both would leave no way back to SQL.
+- While no running node has followed its successor, an old primary passes for the only one with a session whose token names nothing of that successor. A healthy primary gives the same answers, and to refuse both would leave no way back to SQL.
 - Nothing records a witness, since that is a write. So with no node and a share of 0, a session that has only read gets a needless `ErrWriteLost` after a crash, or after the restart of a run that wrote nothing.
 - A commit with `synchronous_commit` off shows before its flush, and a quiet server may not flush for 15 s. So `freshet.flushed` is kept, which then logs an empty message with no transaction id.
 - After a restart or a promotion, the primary takes all queries until a cached table is written.

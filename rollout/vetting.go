@@ -17,7 +17,7 @@ import (
 // A lent connection is held to the rules of a node, by what it says itself:
 //
 //  1. Before the query, its server shows all that the token names, and all that the staleness bound asks for. Nodes shed what that bound implies.
-//  2. It follows the primary that the nodes have a proof of, if they have one, and no earlier primary than the token names.
+//  2. It follows the primary that the nodes have a proof of, if they have one, and no earlier primary than they or the token name.
 //  3. After the query, its position goes into the token, once no proof of a node's can fall short of that position.
 
 // vetting applies those rules to one read.
@@ -139,8 +139,17 @@ func (v *vetting) admit(ctx context.Context, ask Primary) (lentServer, error) {
 
 // proved reports whether nodes have a proof that a run is the shard's primary, and whether they have one for another.
 func (v *vetting) proved(log logName) (this, another bool) {
-	runs := v.insides.Primaries(keyspace.Shard(v.shard.primary.shard))
-	return slices.Contains(runs, log.run), slices.ContainsFunc(runs, func(run token.Incarnation) bool { return run != log.run })
+	for _, p := range v.followed() {
+		if p.Proved {
+			this, another = this || p.Incarnation == log.run, another || p.Incarnation != log.run
+		}
+	}
+	return this, another
+}
+
+// followed returns the last primary that each node has known, which may be down by now.
+func (v *vetting) followed() []token.Primary {
+	return v.insides.Primaries(keyspace.Shard(v.shard.primary.shard))
 }
 
 // checkPrimary is the second rule.
@@ -149,12 +158,14 @@ func (v *vetting) checkPrimary(r run) error {
 	ofSuccessor := func(part token.Part) bool {
 		return part.Position.Timeline > r.end.Timeline && !r.disowns(part) && !r.keeps(part)
 	}
+	// A run that this one has a note of came before it, though its timeline is higher, as at a pg_upgrade.
+	isSuccessor := func(p token.Primary) bool { return p.Timeline > r.end.Timeline && r.lastNote(p.Incarnation) < 0 }
 	switch {
 	case another:
 		return errDeposed
 	case this:
 		return nil
-	case slices.ContainsFunc(v.own, ofSuccessor):
+	case slices.ContainsFunc(v.own, ofSuccessor), slices.ContainsFunc(v.followed(), isSuccessor):
 		return errDeposed
 	case v.insides.Split(r.routes.shard):
 		return errTwo

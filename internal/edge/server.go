@@ -58,7 +58,7 @@ type Options struct {
 	Split func(now clock.Instant) []keyspace.Shard
 	// ShardOf, if set, answers for the shard that owns a key.
 	ShardOf func(now clock.Instant, key string) cache.Answer
-	// Primaries, if set, returns those that the node has usable proofs of.
+	// Primaries, if set, returns those that the node follows.
 	Primaries func(now clock.Instant) []token.Primary
 	// AfterBatch, if set, is called after each batch of requests, so that what they made the
 	// cache send can leave together.

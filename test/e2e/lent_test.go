@@ -280,7 +280,7 @@ func TestNodesKeepALentQueryOffADeposedPrimaryThatNoTokenNames(t *testing.T) {
 		_, err := session.Get(t.Context(), "trips:1:1")
 		held = session.Token()
 		named := token.InsidesFrom(freshet.WithSession(t.Context(), session)).Primaries(0)
-		return errors.Join(err, complain(held == "" && len(named) == 1, "the token is %q, and nodes name %v", held, named))
+		return errors.Join(err, complain(held == "" && len(named) == 1 && named[0].Proved, "the token is %q, and nodes name %v", held, named))
 	})
 	pgxBorrower(t, c.client, balancerOf(t, deposed)).refuses(held, "has been replaced")
 	pgxBorrower(t, c.client, balancerOf(t, deposed, successor)).gets(&held, "2", "2", "2")

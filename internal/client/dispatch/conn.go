@@ -42,8 +42,8 @@ type conn struct {
 	types map[string]typeID
 	// split has the shards that it has last said to have two primaries.
 	split []keyspace.Shard
-	// primaries are those that it has last said it has proofs of.
-	primaries map[keyspace.Shard]token.Incarnation
+	// primaries are those that it has last said it follows.
+	primaries map[keyspace.Shard]token.Primary
 	// used says that since the last ping there has been a get, or one that might have come here.
 	used bool
 

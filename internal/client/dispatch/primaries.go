@@ -8,26 +8,26 @@ import (
 	"github.com/freshet/freshet/internal/model/token"
 )
 
-// Primaries returns each run that a connected node has lately proved to be a shard's primary. Nodes differ only for a moment.
-func (d *Dispatcher) Primaries(shard keyspace.Shard) (runs []token.Incarnation) {
+// Primaries returns what the connected nodes have last said of a shard's primary. Nodes differ only for a moment.
+func (d *Dispatcher) Primaries(shard keyspace.Shard) (named []token.Primary) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, n := range d.nodes {
 		if n.main == nil {
 			continue
 		}
-		if run, proved := n.main.primaries[shard]; proved && !slices.Contains(runs, run) {
-			runs = append(runs, run)
+		if p, known := n.main.primaries[shard]; known && !slices.Contains(named, p) {
+			named = append(named, p)
 		}
 	}
-	return runs
+	return named
 }
 
 func (c *conn) notePrimaries(body []byte) error {
-	proved, err := wire.ParsePrimaries(body)
-	c.primaries = make(map[keyspace.Shard]token.Incarnation, len(proved))
-	for _, p := range proved {
-		c.primaries[p.Shard] = p.Incarnation
+	named, err := wire.ParsePrimaries(body)
+	c.primaries = make(map[keyspace.Shard]token.Primary, len(named))
+	for _, p := range named {
+		c.primaries[p.Shard] = p
 	}
 	return err
 }

@@ -66,7 +66,7 @@ const (
 	KindSplit
 	// KindHolding takes the place of KindTopology under HoldingsVersion.
 	KindHolding
-	// KindPrimaries names the primary of each shard that the node has a usable proof of. It is sent on each change.
+	// KindPrimaries names the primary of each shard that the node follows. It is sent on each change.
 	KindPrimaries
 )
 

@@ -58,8 +58,11 @@ func (p *Part) setFields(epoch, log uint64) bool {
 	return true
 }
 
-// Primary names the run that writes a shard's log.
+// Primary names the last run that a node knows to have written a shard's log.
 type Primary struct {
 	Shard       keyspace.Shard
 	Incarnation Incarnation
+	Timeline    wal.Timeline
+	// Proved says that the node has a usable proof, and so no other server acknowledges writes.
+	Proved bool
 }

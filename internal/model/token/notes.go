@@ -258,8 +258,8 @@ type Insides struct {
 	Noting  *Noting
 	// Split reports whether a node says that a shard has two primaries.
 	Split func(keyspace.Shard) bool
-	// Primaries returns the runs that nodes have lately proved to be a shard's primary.
-	Primaries func(keyspace.Shard) []Incarnation
+	// Primaries returns what nodes have last said of a shard's primary.
+	Primaries func(keyspace.Shard) []Primary
 }
 
 type insidesKey struct{}
