@@ -32,7 +32,7 @@ type Result struct {
 // is an error, unless it is tagged "-" or db:"name,optional". NULL leaves a field zero.
 //
 // Beyond what encoding/json takes, a numeric fits a Go number, a date or timestamp fits a time.Time
-// (as UTC), and pgtype.Interval and the Null types of database/sql work. A float8 takes the nearest float32.
+// (as UTC), and pgtype.Interval and the Null types of database/sql work. A float8 with a fraction takes the nearest float32.
 // These are errors: an integer that a float would round, a numeric that a float32 holds less well than
 // a float64, a number that would become zero, and an array of another length.
 // Use json.RawMessage to keep a JSON column as it is.

@@ -86,7 +86,13 @@ func (fs *failures) note(url string, login config.Login, err error) {
 	case isRefusal(err):
 		fs.last[digest] = failure{refused: time.Now()}
 	case pgconn.Timeout(err) || errors.Is(err, context.DeadlineExceeded):
-		fs.last[digest] = failure{refused: fs.last[digest].refused, unanswered: time.Now()}
+		last := fs.last[digest]
+		// A second silence counts as a refusal. Otherwise this login would stay ahead of one that was refused long ago, and works by now.
+		if !last.unanswered.IsZero() {
+			last.refused = time.Now()
+		}
+		last.unanswered = time.Now()
+		fs.last[digest] = last
 	}
 }
 

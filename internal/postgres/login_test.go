@@ -77,6 +77,10 @@ func TestALoginThatHasFailedIsNotTriedFirstAgain(t *testing.T) {
 		{"d", "old new", "new", false, "old new"},
 		{"d", "old new", "none", true, "new"}, // A silent server says less than a refusal did.
 		{"d", "old new", "new", false, "new"},
+		{"e", "new old", "old", false, "new old"},
+		{"e", "new old", "new", true, "old"}, // Only a dial with more time would hear this refusal.
+		{"e", "new old", "new", true, "old"},
+		{"e", "new old", "new", true, "new"},
 	} {
 		ctx, giveUp := context.WithCancel(t.Context())
 		server := doorman{step.accepts, step.delays, make(chan string, 8)}
