@@ -27,7 +27,8 @@ Each row has two histories in which the server gets the same bytes.
 | An arrival with no cookies | The user's browser refuses cookies. The user has just written, and then types the address. | The user is new. | Every first visit would be strict. |
 | A loss, at a sibling host | api.example.com and www.example.com are one application, and the second should have the position. | The second is somebody else's. The request to the first is the same. | The application's positions would go to strangers, who could also replace them. `Options.CookieDomain` says which history holds. |
 
-A request that brings no position cannot be told that it was lost. The writer's own host reports the loss, if the browser keeps any cookie for that page.
+A stale row in the first three cases could be avoided, at the price in the last column. In the third, a redirect that sets a cookie could also tell the two apart, at the price of a round trip and a changed URL for each first visit.
+No price buys the report of a loss: a request that brings no position cannot be told that it was lost. The writer's own host reports the loss, if the browser keeps any cookie for that page.
 
 ## Cost
 Those sessions read strictly for about 3 s, and under `rollout` need the primary for `MaxLag`. A response with a new position has up to three more cookies.

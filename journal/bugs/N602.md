@@ -17,7 +17,10 @@ A query tells `rollout` neither its server nor its position.
 1. A session's two queries reach one replica, and a write comes between them. The row goes from A to B.
 2. They reach two replicas, of which the second has yet to replay a write from B to A. The row goes from A to B.
 
-Only the primary could tell, if it ran every query that follows another within `MaxLag`. That is nearly all of them, which an application that has replicas for its reads cannot be expected to bear.
+Only the primary could tell, and a closure that picks its own server cannot be sent there.
+
+For one that obeys `NeedsPrimary` this is a matter of cost, as an independent tester (a model) pointed out. The token could keep a digest of each key's last answer, and a changed answer could go to the primary.
+That was not built: the token would grow with every key that a session reads, and `GetOn` needs none of it.
 
 ## Cost
 See the journal's entry.

@@ -15,6 +15,9 @@ Every cookie had that domain, and a browser drops one for a domain that its host
 A token of over 640 bytes is not set twice. It goes to the host, which always takes it, and the domain's other hosts are told to read strictly. They get a write's position with the host's next response.
 That doubt is rare: a browser gets the marks with its first page, and the `Origin` of a same-origin request shows its host through any proxy.
 
+Release 0.5 gave that token to the domain, so a sibling heard of its loss at once, and a host outside the domain never did. Both cannot be had for every token.
+The two hosts' requests are the same behind such a proxy, and only a cookie for each serves both. A write on 64 shards packs to 1.8 KB, and twice that, with the other cookies, passes the 4 KB of headers that nginx takes.
+
 **Three wrong guesses.** An independent tester (a model) found the first two.
 
 - W701: twice the cookies would fit. On 18 shards a new browser got 502.
