@@ -17,6 +17,13 @@ ones are in [docs/performance.md](../docs/performance.md).
 | [probing-the-interlock](probing-the-interlock.md) | What does a probe read of the interlock? |
 | [confined-rows](confined-rows.md) | Why do nodes no longer watch for rows on the wrong shard? |
 | [runs](runs.md) | When is a session told that its write is lost? |
+| [look-back](look-back.md) | How does the WAL tell a crash from a restore? |
+| [restart-promise](restart-promise.md) | Why can a restart still give `LOST`? |
+| [receipts](receipts.md) | How is a write traced through its bucket's moves? |
+| [positive-evidence](positive-evidence.md) | What does each guard of a proof rest on? |
+| [lent-connections](lent-connections.md) | Why does `rollout` lend a query its connection? |
+| [browser-jars](browser-jars.md) | How does a service know that a browser's cookies come back? |
+| [node-package](node-package.md), [python-package](python-package.md) | How do the packages read, and take tokens under an ORM? |
 | [clean-stops](clean-stops.md) | What does the simulator know of a clean stop, and what did that find? |
 | [stalled-commits](stalled-commits.md) | How is an open transaction told from a commit that has stalled? |
 | [partitions](partitions.md) | How is a table of 10,000 partitions filled, and how do fills back off? |
