@@ -45,3 +45,5 @@ What is left is quadratic, since each change makes a new layout of all shards.
 The first try demanded a fresh shard of every node. Three tests showed why that is wrong. If the nodes' file names a database that is gone, the cure is a roll with a new file,
 and the cluster takes that file only once every node has it. The first new node would never be ready, and the roll would stop there.
 So the demand holds only for a node that finds no other in service. A later one is no worse than those that it joins.
+
+To demand a *fresh* shard was [too much even then](bugs/unready-fleet.md). A shard whose reads the origin can answer is enough.

@@ -92,9 +92,13 @@ func (c *Cache) Serving(now clock.Instant) bool {
 	return true
 }
 
-// AnyFresh reports whether some shard can be served from memory.
-func (c *Cache) AnyFresh(now clock.Instant) bool {
-	return slices.ContainsFunc(*c.shards.Load(), func(s *shard) bool { return s.status(now).Fresh })
+// AnyProven reports whether some shard can be served, from memory or from the origin.
+func (c *Cache) AnyProven(now clock.Instant) bool {
+	return slices.ContainsFunc(*c.shards.Load(), func(s *shard) bool {
+		status := s.status(now)
+		fillsWork := status.Guard != "" && !status.Unproven
+		return status.Fresh || fillsWork
+	})
 }
 
 // Ownership returns what each shard last said of its buckets, or nil for one that has said nothing.

@@ -120,9 +120,9 @@ func (n *node) doChores(ctx context.Context) {
 }
 
 // worthTraffic reports whether clients would do no worse with this node than without it. Nodes that start together must first
-// have a fresh shard. A latecomer need not: it shares the others' outage, and a roll may be what ends that.
+// be able to serve a shard. A latecomer need not: it shares the others' outage, and a roll may be what ends that.
 func (n *node) worthTraffic(now clock.Instant) bool {
-	return n.cluster.Latecomer() || n.cache.AnyFresh(now)
+	return n.cluster.Latecomer() || n.cache.AnyProven(now)
 }
 
 // follow brings the node into line with a view of the cluster.

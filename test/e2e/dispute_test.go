@@ -17,10 +17,15 @@ import (
 
 const withNext = tripsSchema + "CREATE TABLE next (LIKE trips INCLUDING ALL); INSERT INTO next SELECT id, 7 FROM trips;"
 
-// run starts a node with its file as it is.
-func (c *tier) run(n *node) {
+// boot starts a node with its file as it is.
+func (c *tier) boot(n *node) {
 	n.Process = c.spawn(n.name, exec.Command(binary(c.T), "node", "--config", n.file))
-	eventually(c.T, n.active)
+}
+
+// run is boot, and waits until the node is ready.
+func (c *tier) run(n *node) {
+	c.boot(n)
+	eventually(c.T, n.ready)
 }
 
 func TestARolloutThatDropsOutBringsTheMemberBack(t *testing.T) {

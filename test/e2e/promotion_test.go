@@ -107,10 +107,11 @@ func TestALoneNodeThatStartsAfterAPairsFailoverAdmitsTheNewPrimary(t *testing.T)
 	c.nodes[0].Kill()
 	old.Kill()
 	c.promoteInVain(successor)
-	c.run(c.nodes[0])
+	c.boot(c.nodes[0]) // It can serve nothing, and so is not ready, until the old primary is marked out.
 	c.writeOnceAdmitted(successor.DSN, 1)
 	c.command("member", "out", "0", old.Name)
 	c.follows("trips:1", tripRow(1, 1))
+	eventually(t, c.nodes[0].ready)
 }
 
 func TestAFailoverOvertakesTheOperatorsWordForADeadMember(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/node/admin"
 )
@@ -17,7 +18,7 @@ func (n *node) active() error {
 	return complain(err == nil && slices.ContainsFunc(status.Nodes, isActive), "%s is not active: %v", n.name, err)
 }
 
-func TestANodeIsNotReadyUntilSomeShardHasBeenFresh(t *testing.T) {
+func TestANodeIsNotReadyUntilItCanServeSomeShard(t *testing.T) {
 	t.Parallel()
 	c := prepare(t, layout{})
 	c.start(2)
@@ -34,4 +35,18 @@ func TestANodeIsNotReadyUntilSomeShardHasBeenFresh(t *testing.T) {
 		check(t, m.Start(t.Context()))
 	}
 	eventually(t, n.ready)
+}
+
+// No stream can start beside the transaction, so every read goes to the database.
+func TestNodesThatStartBesideAnOpenWriteTransactionAreReady(t *testing.T) {
+	variants(t, bothSources, func(t *testing.T, l layout) {
+		c := prepare(t, l)
+		_, err := pgtest.Connect(t, c.shards[0].Primary().DSN).Exec(t.Context(), "BEGIN; UPDATE trips SET rev = 1 WHERE id = 1")
+		check(t, err)
+		c.start(l.nodes)
+		c.follows("trips:1", tripRow(1, 0))
+		for _, n := range c.nodes {
+			eventually(t, n.ready)
+		}
+	})
 }
