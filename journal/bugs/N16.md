@@ -38,7 +38,12 @@ So each cluster is assumed to have its own `auth.read`. Checking that this is en
 
 The same secret is all that keeps a Go client from another lone node whose file has the same URL text, since a lone node's id is made of that. A random id would not help, because the client must take a restarted node.
 The store's badge would tell unrelated stores apart, at the price of refusing a store that was rebuilt, and was not added. It cannot tell a node on a staging copy from one that has restarted together with its database.
-To refuse both would make every restart of a single node need a restart of its applications. It stays a known issue, which `TestAGoClientGetsNoRowFromAnotherLoneNodeWithTheSameURL` shows.
+To refuse both would make every restart of a single node need a restart of its applications. An independent tester (a model) tried again, and found these two histories alike even with the badge:
+
+1. A lone node dies. Another deployment's lone node, with the same file and secret, takes its address, and its `url` leads to another store. The client must get no row.
+2. A lone node restarts while its database is replaced by a new one at the same `url`. The client must get the new rows, as it does if the node runs through that.
+
+So the same assumption covers it. `TestAGoClientGetsNoRowFromAnotherLoneNodeWithTheSameURL` shows the first history.
 
 Having A's surviving nodes warn whoever has the address was rejected. It misses the history above, loses the race with the first read, and lets any holder of a read secret stop a node.
 

@@ -24,7 +24,10 @@ To match the receiver's host with a member's would show the relay, but not end t
 1. The primary dies. The replicas answer, and a quorum's reads must go on.
 2. The primary is cut off from the keepers and the replicas. A clone connects, and acknowledges a commit.
 
-The keepers get the same answers in both, and to refuse would take from `acks: quorum` all that it gives. The primary cannot refuse instead, since no trigger learns who acknowledges a commit. It stays a known issue.
+The keepers get the same answers in both, and to refuse would take from `acks: quorum` all that it gives. The primary cannot refuse instead, since no trigger learns who acknowledges a commit.
+
+An independent tester (a model) tried to break this. A lease would not do, by which the primary's trigger refuses writes once no keeper has been heard: a commit that passed the trigger just before the cut waits for as long as it takes a clone to connect.
+Nor can the trigger look at `pg_stat_replication`, for the same reason. So the manual assumes that only members use the names in `synchronous_standby_names`.
 
 ## Test
 `TestAQuorumEndsAtTheFirstSightOfWhatMayAcknowledgeInAMembersPlace` and `TestProofsCoverWhatAMembersLookalikeHasAcknowledged` failed before. `TestAReplicaTellsTheNameByWhichItHasConnected` holds the probe's part.

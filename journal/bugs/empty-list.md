@@ -20,6 +20,7 @@ Nor does C become a witness when A is gone. The simulator showed none of these, 
 
 ## Cost
 After a failover, a replica that does not use its member's name joins the quorum only once it is verified.
+In a cascade with no names and steady writes, neither replica was verified on real servers, where 0.5 verified the last. The primary then serves the reads, and the status asks for names.
 
 ## Test
 `TestATwinsAnswerDoesNotMakeItsFollowerAWitness` failed 26 of 50 seeds before, and 29 of 50 if B returns as a standby. The flaw `twins-log` removes the rule.

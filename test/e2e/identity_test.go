@@ -80,5 +80,5 @@ func TestARedisClientGetsNoRowFromAnotherClusterAtItsNodesAddress(t *testing.T) 
 	other.launch()
 	other.awaitFresh()
 	row, err := overRESP(c.nodes[0].addr)(t.Context(), "trips:1")
-	knownbug.Expect(t, "N16", complain(err != nil, "got %s", row))
+	knownbug.Assumed(t, "N16", complain(err != nil, "got %s", row))
 }

@@ -167,7 +167,7 @@ func TestAnUpgradeAndAMoveToAnotherEtcdBesideADeadReplicaDoubtNoRecord(t *testin
 
 func TestAGoClientGetsNoRowFromAnotherLoneNodeWithTheSameURL(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "N16", knownbug.Provoke(t, func(t *testing.T) error {
+	knownbug.Assumed(t, "N16", knownbug.Provoke(t, func(t *testing.T) error {
 		c, other := prepare(t, solo), prepare(t, solo)
 		address := c.curtain(c.shards[0], 0)
 		c.start(1)

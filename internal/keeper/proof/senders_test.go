@@ -155,7 +155,7 @@ func TestACommitThatACloneAcknowledgesOutOfTheKeepersReachIsCovered(t *testing.T
 	if s.probe(a, b); s.Newest().At == s.now && s.Newest().Through < 150 {
 		broken = errors.New("the replicas prove a position before the commit")
 	}
-	knownbug.Expect(t, "P205", broken)
+	knownbug.Assumed(t, "P205", broken)
 }
 
 func TestNoQuorumIsClaimedForWhatWasConfirmedOnlyInASilentMembersName(t *testing.T) {
