@@ -24,7 +24,7 @@ import (
 // So a new home is not in force until the old one has been closed, or every node has left it. Nobody reads or
 // writes a shard's record in a home that is not in force, and the nodes there count as out of touch with etcd.
 
-// formerHomes bounds home.Former.
+// formerHomes bounds home.Former and home.Renamed.
 const formerHomes = 16
 
 // ErrMoved says that the cluster has left the etcd that a file names.
@@ -39,7 +39,9 @@ type home struct {
 	ID placement.HomeID `json:"id,omitempty"`
 	// Former lists the homes that this one has replaced, the latest last.
 	Former []placement.HomeID `json:"former,omitempty"`
-	// Awaited lists the nodes that may still be using one of those.
+	// Renamed lists the homes that renameHome has left behind, the latest last. They may still be in force in another copy of etcd.
+	Renamed []placement.HomeID `json:"renamed,omitempty"`
+	// Awaited lists the nodes that may still be using a former home.
 	Awaited []placement.NodeID `json:"awaited,omitempty"`
 	// Forgotten says that such a node has stopped, and so could not bring the records that it had seen there.
 	Forgotten bool `json:"forgotten,omitempty"`
@@ -100,7 +102,9 @@ func (k kept) nextHome() home {
 // Homes is where the records are and have been.
 type Homes struct {
 	// IDs ends with the present one.
-	IDs     []placement.HomeID
+	IDs []placement.HomeID
+	// Renamed are the homes that the records had before a starting node took etcd for a possible copy.
+	Renamed []placement.HomeID
 	InForce bool
 }
 
@@ -161,7 +165,8 @@ func (a *agent) leaveCopy(ctx context.Context) error {
 // renameHome is for a starting node whose etcd may be such a copy. Keepers that still use the original then show as another cluster's.
 func (a *agent) renameHome(ctx context.Context) error {
 	return a.amendHome(ctx, func(r *records) (home, bool) {
-		return home{ID: placement.HomeID(rand.Text()), Awaited: r.home.Awaited, Forgotten: r.home.Forgotten}, true
+		renamed := remember(r.home.Renamed, r.homes(), formerHomes)
+		return home{ID: placement.HomeID(rand.Text()), Renamed: renamed, Awaited: r.home.Awaited, Forgotten: r.home.Forgotten}, true
 	})
 }
 

@@ -160,7 +160,7 @@ func (s *state) derive(changes []change) {
 		view.Cluster = &identity
 	}
 	view.Decisions, view.Dispute = protocol.Count(r.edition.Decisions), r.dispute()
-	s.homes.Store(&Homes{IDs: r.homes(), InForce: r.home.problem() == nil})
+	s.homes.Store(&Homes{IDs: r.homes(), Renamed: r.home.Renamed, InForce: r.home.problem() == nil})
 	if r.spec != nil {
 		view.FormerLists = r.formerLists()
 	}

@@ -106,3 +106,18 @@ func TestTheFirstPrimaryIsNamedOnlyOnceItHasTheSlot(t *testing.T) {
 	s.passProving(t, true)
 	s.wantAdmitted(t, a)
 }
+
+// Patroni drops the slot from a server that it promotes.
+func TestAStrangersSlotCountsAgainstADoubtedRecordEvenOnceItIsGone(t *testing.T) {
+	for slot, admitted := range map[origin.HomeSlot]int{origin.OtherSlot: b, origin.StrangersSlot: -1} {
+		s := newSealed(t, config.AcksPrimary)
+		s.silent[a] = true
+		s.store(s.config.Record.Doubt())
+		s.giveSlots(slot, b, c)
+		s.passLeavingSlots(3 * time.Second)
+		s.giveSlots(origin.NoSlot, b, c)
+		s.promote(b)
+		s.passLeavingSlots(3 * time.Second)
+		s.wantAdmitted(t, admitted)
+	}
+}

@@ -62,6 +62,7 @@ func (r *runner) seekCompany(ctx context.Context, claim *probe.Claim, prober *pr
 	homes := r.node.cluster.Homes()
 	err := claim.Exchange(ctx, prober, probe.Stand{
 		Homes:            homes.IDs,
+		Renamed:          homes.Renamed,
 		Lone:             r.node.config.Load().Etcd == nil,
 		Relies:           r.record().Believed() && homes.InForce,
 		SpeaksForMembers: len(r.probes) > 1 && r.interlock().On(),

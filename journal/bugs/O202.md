@@ -57,9 +57,18 @@ Another home's slot on the named primary, or on its would-be successor, doubts t
 | A file, written by a function | It needs a superuser's set-up, and is not synced. |
 
 ## What is left
-- The slot must outlast the first cluster's absence. If Patroni drops it from the old primary when neither cluster reaches that, and that server later outlives its lease as a primary, the first cluster finds no slot and goes on. Patroni's watchdog prevents the second step.
-- A cluster on a *restored copy* of etcd admits a new promotion beside a silent old primary, which it has never reached. The slots that it finds are its own, just as after a power cut of etcd and the primary, where it must admit. So does a node without etcd after another such node.
-- A cluster of 0.5 leaves no slot.
+The manual assumes these away. In each pair, the cluster that must decide gets the same answers from the members and from etcd. A is the old primary, and B the replica.
+
+| Who decides | It must refuse | It must go on |
+| --- | --- | --- |
+| A cluster that returns to A, finds no slot there, and hears nothing from B | A second cluster left its slot and admitted B. Patroni then dropped that slot from A, which outlived its lease as a primary. | A restarted under Patroni, which dropped this cluster's slot, and B is dead. |
+| A cluster whose etcd has restarted, which finds B promoted with its own slot, and hears nothing from A | Its etcd is a restored copy. The original cluster reaches only A. | etcd, the nodes and A lost power, and B is the failover. |
+| A node without etcd, which finds B promoted with such a node's slot, and hears nothing from A | That other node runs, and reaches only A. | That node was this one's earlier run, and died with A. |
+
+Patroni's watchdog prevents the first. A slot whose name follows a counter in etcd would show an old copy in the second, but not one that was taken after the cut.
+The node's address in the slot's name would settle the third only for a restart in place, and a node that died with A's machine returns elsewhere. A cluster of 0.5 leaves no slot at all.
+
+A cluster whose etcd had restarted at first took *any* slot for its own: see [revived-cluster](revived-cluster.md).
 
 ## Cost
 After etcd is emptied or replaced out of reach, a dead node holds up failovers until `freshet stopped`. A new cluster no longer admits a promotion beside a silent member.

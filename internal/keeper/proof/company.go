@@ -45,8 +45,8 @@ func (l *Leadership) superseded(candidate int) bool {
 
 // contested reports whether a silent member may be the primary of another cluster's record.
 func (l *Leadership) contested() bool {
-	showsCluster := func(i int) bool { return l.current(i) && l.members[i].Interlock.HomeSlot == origin.ClusterSlot }
-	return l.record.Contested || l.count(showsCluster) > 0
+	showsStranger := func(i int) bool { return l.current(i) && l.members[i].Interlock.HomeSlot == origin.StrangersSlot }
+	return l.record.Contested || l.count(showsStranger) > 0
 }
 
 // slotsAllow reports whether the members' home slots let a candidate be named. For a record that is not believed yet,
@@ -88,7 +88,7 @@ func (l *Leadership) HomeSlotProblem() string {
 		refused := l.current(i) && shown.HomeSlotProblem != ""
 		if !l.record.Believed() && needed && refused {
 			return fmt.Sprintf("no primary is put on record, because member %s has not taken the replication slot that names this cluster: %s; "+
-				"free a slot there, or raise max_replication_slots", member.Name, shown.HomeSlotProblem)
+				"see that max_replication_slots leaves room there, and that the nodes' role may create a physical slot", member.Name, shown.HomeSlotProblem)
 		}
 	}
 	return ""

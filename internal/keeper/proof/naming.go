@@ -39,6 +39,9 @@ func (n namer) next(formerLists [][]string) protocol.Record {
 		next.Doubted, next.Contested = next.Server != "", true
 		return next
 	}
+	if !next.Believed() {
+		next.Contested = n.Leadership.contested() // The slot that shows it may be dropped, or its member fall silent.
+	}
 	if candidate >= 0 && n.Leadership.slotsAllow(candidate) {
 		next = next.Name(n.servers[candidate], n.members[candidate].History)
 	}

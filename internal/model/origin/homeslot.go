@@ -9,11 +9,11 @@ const (
 	OwnSlot HomeSlot = iota
 	// NoSlot says that it lacks that one, and has none of another home.
 	NoSlot
-	// OtherSlot says that it has another home's.
+	// OtherSlot says that it has another home's, which the keeper's cluster may have left there before it restarted.
 	OtherSlot
-	// ClusterSlot is OtherSlot as a node without etcd sees a cluster's, which cannot be from one of its own earlier runs.
-	ClusterSlot
+	// StrangersSlot says that it has another home's, which the keeper's cluster cannot have left.
+	StrangersSlot
 )
 
 // Foreign reports whether the member has another home's slot.
-func (s HomeSlot) Foreign() bool { return s == OtherSlot || s == ClusterSlot }
+func (s HomeSlot) Foreign() bool { return s == OtherSlot || s == StrangersSlot }

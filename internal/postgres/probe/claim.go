@@ -32,6 +32,8 @@ type Claim struct {
 type Stand struct {
 	// Homes ends with the keeper's own. Those before it are no company.
 	Homes []placement.HomeID
+	// Renamed are the homes that its records had before etcd may have been copied. Their keepers are company.
+	Renamed []placement.HomeID
 	// Lone says that the node has no etcd.
 	Lone bool
 	// Relies says that the record is believed.

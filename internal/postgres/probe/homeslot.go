@@ -64,16 +64,24 @@ func (s *connection) judgeHomeSlots(names []string, stand Stand) origin.HomeSlot
 		own = append(own, s.homeSlotName(home, stand.Lone))
 	}
 	foreign := func(name string) bool { return !slices.Contains(own, name) }
-	ofCluster := func(name string) bool { return strings.HasPrefix(name, s.homeSlotPrefix(clusterKind)) }
+	strangers := func(name string) bool { return foreign(name) && !s.mayHaveLeft(name, stand) }
 	switch {
-	case stand.Lone && slices.ContainsFunc(names, ofCluster):
-		return origin.ClusterSlot
+	case slices.ContainsFunc(names, strangers):
+		return origin.StrangersSlot
 	case slices.ContainsFunc(names, foreign):
 		return origin.OtherSlot
 	case slices.Equal(names, own[len(own)-1:]), len(names) == 0 && !stand.SpeaksForMembers:
 		return origin.OwnSlot
 	}
 	return origin.NoSlot
+}
+
+// mayHaveLeft reports whether a slot may be from before the stand's cluster restarted. A node without etcd does not know its earlier homes.
+func (s *connection) mayHaveLeft(name string, stand Stand) bool {
+	if stand.Lone {
+		return strings.HasPrefix(name, s.homeSlotPrefix(loneKind))
+	}
+	return slices.ContainsFunc(stand.Renamed, func(home placement.HomeID) bool { return name == s.homeSlotName(home, false) })
 }
 
 // replaceHomeSlots makes the stand's slot in place of those that were seen. It also drops those of databases that are gone.

@@ -53,8 +53,8 @@ func TestAHomeSlotHoldsNothingBackAndTakesTheLastOnesPlace(t *testing.T) {
 		first.expect(true, origin.OwnSlot)
 
 		second := claimAs(t, shard, m, "b")
-		second.expect(false, origin.OtherSlot)
-		second.expect(true, origin.OtherSlot) // The first still has its lock.
+		second.expect(false, origin.StrangersSlot)
+		second.expect(true, origin.StrangersSlot) // The first still has its lock.
 		first.Close()
 		shardtest.AwaitSQL(t, m, "SELECT count(*) = 1 FROM pg_locks WHERE locktype = 'advisory'")
 		second.expect(true, origin.OwnSlot)
@@ -65,10 +65,15 @@ func TestAHomeSlotHoldsNothingBackAndTakesTheLastOnesPlace(t *testing.T) {
 		moved.expect(true, origin.OwnSlot)
 		moved.leave(m)
 
-		claimAs(t, shard, m, "a").expect(false, origin.OtherSlot)
+		claimAs(t, shard, m, "a").expect(false, origin.StrangersSlot)
+		for was, want := range map[placement.HomeID]origin.HomeSlot{"c": origin.OtherSlot, "a": origin.StrangersSlot} {
+			revived := claimAs(t, shard, m, "e")
+			revived.stand.Renamed = []placement.HomeID{was}
+			revived.expect(false, want)
+		}
 		lone := claimAs(t, shard, m, "d")
 		lone.stand.Lone = true
-		lone.expect(false, origin.ClusterSlot)
+		lone.expect(false, origin.StrangersSlot)
 
 		all := pgtest.Value[int](t, m, countHomeSlots)
 		idle := pgtest.Value[int](t, m, countHomeSlots+" AND restart_lsn IS NULL AND xmin IS NULL AND catalog_xmin IS NULL")
@@ -106,7 +111,7 @@ func TestAServerWithNoRoomKeepsItsSessionAndCanStillChangeHomes(t *testing.T) {
 	first.leave(m)
 
 	second := claimAs(t, shard, m, "b")
-	second.expect(false, origin.OtherSlot)
+	second.expect(false, origin.StrangersSlot)
 	second.expect(true, origin.OwnSlot)
 }
 
