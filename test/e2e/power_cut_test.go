@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"cmp"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/freshet/freshet/internal/lab/sandbox/etcd"
@@ -96,11 +98,23 @@ func TestTwoPowerCutsWithNoWriteBetweenNeedNeitherANodeNorItsEtcd(t *testing.T) 
 	p.writeAndStartNodes()
 }
 
+// awaitFirstCallback waits for the end of the callback of the leader's start, which may still admit it and so renew its mark.
+func (p *patroniShard) awaitFirstCallback() {
+	p.Helper()
+	leader := p.leader.Load()
+	eventually(p.T, func() error {
+		log, err := os.ReadFile(filepath.Join(p.dir, leader.name+".log"))
+		ended := strings.Contains(string(log), "admitted "+leader.name) || strings.Contains(string(log), "gave up: unless member")
+		return cmp.Or(err, complain(ended, "the callback of %s still runs", leader.name))
+	})
+}
+
 func TestAPowerCutAfterAChownNeedsNoNode(t *testing.T) {
 	t.Parallel()
 	p, ownEtcd := startSite(t)
 	dataDir := p.leader.Load().dataDir
 	p.launch(p.leader.Load())
+	p.awaitFirstCallback()
 	// The mark allows for a few seconds.
 	p.awaitOnLeader("SELECT freshet.disk_mark() IS NULL", func() {
 		output(t, exec.Command("chown", "-R", "--reference", dataDir, filepath.Join(dataDir, "pg_stat_tmp")))
