@@ -37,3 +37,5 @@ So runs of real nodes in the sandbox no longer meet a new primary that dies unfo
 
 ## Test
 `TestAPrimaryRejoinsOneWhoseTimelineHasTheSameNumber`, `TestAnElectionDoesNotWaitForAMemberWhoseSourceDiedAfterTheRewind` and `TestAFaultSparesANewPrimaryUntilAReplicaHasItsLog` each failed without the fix. So did `TestAMemberIsNoReplicaWhileItsDataIsReplaced`.
+
+With these fixes, `overlapping` later passed 48 of 48 runs under the race detector, four at a time, at a load average of about 90 on 32 cores.
