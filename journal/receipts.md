@@ -57,14 +57,17 @@ So do the two in which the bucket has since come back, or been split.
 | All have format 6 | Is kept if equal digests make a trail, as they do after one or two ordinary moves. Otherwise it is lost. |
 
 A session that reads drops such a token within seconds. So the needless `LOST` goes only to one that was idle from before the move until after the upgrade, and only once.
-The set-up gives each claim that it finds a blank receipt, which matches none. That keeps the old release on record when a later take overwrites its digest.
+Each claim that has no receipt gets a blank one, which matches none. That keeps the old release on record when a later take overwrites its digest.
 
-One old history stays unreported: the bucket came back by a take that compared no rows, and left again, all before the upgrade. Its records are those of a single ordinary move.
+A take that compared no rows left no record, and overwrote its shard's release. So if another shard's records show that it had the bucket before a blank release, the releasing shard's tokens from before then are lost.
+
+One old history stays unreported: the bucket left, came back and left again for the shard that had it before, all before the upgrade, and neither of the first two takes compared rows.
+Its records are those of a single ordinary move after other buckets' moves. To report it, every session that was idle across such a move would get `LOST` at the upgrade.
 
 ## What it does not change
 
 - A shard that was removed before any node saw it emptied has left no receipts.
-- A token that is asked for only after its bucket's release has the release's epoch, and so passes for a later one. The same holds for a seizure.
+- A token that is asked for only after its bucket's release has the release's epoch, and so passes for a later one if it has no key: see [late-token](bugs/late-token.md).
 - Nodes still note two owners at once. That is all that shows a shard which takes writes after a restore, and then dies.
 - A node with no etcd forgets a removed shard's receipts when it restarts. A token from before the bucket went there then gets `LOST`.
 

@@ -63,7 +63,11 @@ func (v *vetting) admitReplica(here sight) (lentServer, error) {
 	if err := v.checkPrimary(primary); err != nil {
 		return nil, err
 	}
-	lacks := func(part token.Part) bool { return part.Incarnation == here.log.run && part.Asks() > here.replayed }
+	lacks := func(part token.Part) bool {
+		// A reader's part can have another name for the run, as after a dump's restore.
+		mayBeOfRun := part.Incarnation == here.log.run || (part.Seen() && part.Position.Timeline == here.log.timeline && !primary.disowns(part))
+		return mayBeOfRun && part.Asks() > here.replayed
+	}
 	if here.replayed < primary.flushed || slices.ContainsFunc(v.own, lacks) {
 		return nil, errBehind
 	}
@@ -100,6 +104,6 @@ func (r *lentReplica) vouch(ctx context.Context) (present run, witness token.Par
 	}
 	// Without a database's name the part is like a node's, which the primary may not show yet.
 	witness = present.witness()
-	witness.Position.LSN, witness.Database = r.upper, 0
+	witness.Position.LSN, witness.Incarnation, witness.Database = r.upper, present.incarnation.After(present.Mark), 0
 	return present, witness, p.secure(ctx, present.at, present.incarnation)
 }

@@ -18,6 +18,8 @@ type past struct {
 	// Restored is where a table was last restored from a dump. Restoring says that one has been since, at no known position.
 	Restored  wal.LSN
 	Restoring bool
+	// Mark is in the name of the run in a reader's part.
+	Mark origin.RestoreMark
 	// Recovered says that the run began with a recovery, or as a replica. Age is the least time for which it has been a primary.
 	Recovered bool
 	Age       time.Duration
@@ -65,7 +67,18 @@ func (h past) contents() origin.Contents {
 }
 
 // has reports whether a part lies on this very run's log, and no dump has replaced its rows.
-func (r run) has(part token.Part) bool { return part.Incarnation == r.incarnation && r.spans(part) }
+func (r run) has(part token.Part) bool { return r.unmarked(part) == r.incarnation && r.spans(part) }
+
+// unmarked returns the name of a part's run, less the present mark: see token.Incarnation.After.
+func (r run) unmarked(part token.Part) token.Incarnation {
+	if r.Mark == 0 || part.Exact {
+		return part.Incarnation
+	}
+	if plain := part.Incarnation.Before(r.Mark); plain == r.incarnation || r.lastNote(plain) >= 0 {
+		return plain
+	}
+	return part.Incarnation
+}
 
 func (r run) spans(part token.Part) bool {
 	at := part.Place()
@@ -81,7 +94,7 @@ func (r run) keeps(part token.Part) bool {
 	if len(r.Notes) == 0 && part.Queried() {
 		return r.spans(part) // Otherwise each restart would be a doubt for every session.
 	}
-	i, at := r.lastNote(part.Incarnation), part.Place()
+	i, at := r.lastNote(r.unmarked(part)), part.Place()
 	if i < 0 || i == len(r.Notes)-1 {
 		return r.has(part)
 	}

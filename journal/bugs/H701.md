@@ -22,15 +22,23 @@ Nodes read the mark with the shard's buckets, and remember the last eight. `fres
 | Take the mark from the comment that `freshet.table_restored` reads | A plan that is made under an older snapshot would keep the old mark for the life of its connection. A function's text is always read as it is now. |
 | **Mix the mark into the database's name** | Chosen. A database that was never restored keeps its name. |
 
-A read's part cannot name a database, since `rollout` of release 0.5 takes one that does for its own. So a node that answers a later read turns a part from before the restore into a writer's part that names none, which merges with no new one.
+## Reads
+Two reads of one session can overlap, so that the later one is sent without the earlier one's part. If the first is answered before a restore and the second after it, only the client has both parts, and cookies merged them.
+So during the run in which a dump was restored, a reader's part has the mark mixed into the run's name. Nodes and `rollout` take the present mark out again. A name with an earlier mark is of no known run, and so is lost.
 
-## What it does not cover
-Two reads of one session can overlap, so that the later one is sent without the earlier one's part. If the first is answered before a restore, and the second with a row that was written after it, cookies still merge their parts.
-The session then misses the `LOST` for a row that it had only seen.
+| Option | Verdict |
+| --- | --- |
+| The node sets an earlier part apart when a later read brings it | The first fix. It missed reads that overlap, which an independent tester (a model) staged. It stays for the unmarked parts that release 0.5's `rollout` makes. |
+| Name the database in a reader's part | Release 0.5's `rollout` takes such a part for its own, and would send the session's next query to a replica. |
+| Give readers a writer's part | That says the run had flushed the position, which a node does not know of a new row. A restart would then give `LOST`. |
+| **Mix the mark into the run's name** | Chosen. To every client it is another run, as after a restart. |
+
+Release 0.5's `rollout` does not know such a name, so it needs a node's verdict for a query that follows a read from Freshet.
 
 ## Cost
 A token from before a restore stays beside later ones until its loss is reported. One more index look-up in each fingerprint.
 
 ## Test
 `TestAWriteAfterADumpsRestoreDoesNotHideAnEarlierOnesLoss` and `TestAReadAfterADumpsRestoreDoesNotHideAnEarlierOnesLoss` got the older row without the fix, and `TestANoteOfARestoreIsEnoughToEndEarlierTokens` no `LOST`.
+The two tests named `...ThatOverlapAcrossADumpsRestoreHideNoLoss` got the older row before readers' parts had the mark.
 `TestATokenFromAfterARestoreOutlastsAnUpgrade` has what must give no alarm.

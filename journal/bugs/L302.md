@@ -26,3 +26,4 @@ A restored shard's writes that the first move did carry are reported too, unless
 
 ## Test
 The tests named `TestAWriteToAMovedBucket...` have each history above. The last row's four were expected to fail until the receipts. `test/e2e/receipts_test.go` adds removed shards, full places and the upgrade.
+`TestAWriteIsReportedThoughItsBucketReturnedUncheckedAndLeftAgain` failed for moves that were all made before the upgrade, until the trail took the other shard's earlier take as evidence.

@@ -1,9 +1,13 @@
 package e2e
 
 import (
+	"errors"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/sandbox/pgbin"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/model/token"
 )
@@ -77,31 +81,99 @@ func (c *tier) knowsTheLogOf(written, key, want string) {
 	c.reads(session.Get, key, want)
 	parts, err := token.Parse(nil, []byte(session.Token()))
 	check(c.T, err)
-	for _, part := range parts {
-		if part.Seen() {
-			c.Errorf("the read of %s turned token %s into %s", key, written, session.Token())
-		}
+	kept := slices.ContainsFunc(parts, func(p token.Part) bool { return p.Exact })
+	if !kept && len(token.Seen(session.Token())) > 0 {
+		c.Errorf("the read of %s turned token %s into %s", key, written, session.Token())
 	}
 }
 
 func TestAReadAfterADumpsRestoreDoesNotHideAnEarlierOnesLoss(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, solo)
-	s := c.shards[0]
-	restore := s.dump("--table=trips")
-	// A read adds a part only if the row has just changed.
-	sees := func(held string, id int) (next string) {
-		eventually(t, func() error {
-			s.setRev(id, 1)
-			session := c.resume(held)
-			_, err := session.GetStrict(t.Context(), tripKey(id))
-			next = session.Token()
-			key, _ := token.EncodeKey(nil, []byte(tripKey(id)))
-			return complain(err == nil && strings.Contains(next, "."+string(key)), "the token is %q (%v)", next, err)
-		})
-		return next
-	}
-	earlier := sees("", 1)
+	restore := c.shards[0].dump("--table=trips")
+	earlier := c.seesNewRow("", 1)
 	restore()
-	c.isToldOnce(token.WithoutKeys(sees(earlier, 2)), "trips:1", tripRow(1, 0))
+	c.isToldOnce(token.WithoutKeys(c.seesNewRow(earlier, 2)), "trips:1", tripRow(1, 0))
+}
+
+// seesNewRow returns a session's token once it has read a trip at revision 1. A read adds a part only if the row has just changed.
+func (c *tier) seesNewRow(held string, id int) (next string) {
+	eventually(c.T, func() error {
+		c.shards[0].setRev(id, 1)
+		session := c.resume(held)
+		_, err := session.GetStrict(c.Context(), tripKey(id))
+		next = session.Token()
+		key, _ := token.EncodeKey(nil, []byte(tripKey(id)))
+		return complain(err == nil && strings.Contains(next, "."+string(key)), "the token is %q (%v)", next, err)
+	})
+	return next
+}
+
+// The second read is sent without the first one's part, so only the client has both.
+func TestTwoReadsThatOverlapAcrossADumpsRestoreHideNoLoss(t *testing.T) {
+	variants(t, map[string][]string{"one table": {"--table=trips"}, "the database": nil}, func(t *testing.T, selection []string) {
+		c := deploy(t, solo)
+		s := c.shards[0]
+		restore := s.dump(selection...)
+		var later string
+		for range 2 {
+			earlier := c.seesNewRow("", 1)
+			restore()
+			c.follows("trips:1", tripRow(1, 0))
+			later = c.seesNewRow("", 2)
+			c.isToldOnce(token.WithoutKeys(earlier+","+later), "trips:1", tripRow(1, 0))
+			c.reads(c.resume(later).Get, "trips:2", tripRow(2, 1))
+		}
+		s.setRev(3, 1)
+		c.stopAllNodes()
+		s.restart(s.Primary())
+		c.launch()
+		c.follows("trips:3", tripRow(3, 1))
+		c.reads(c.resume(later).Get, "trips:2", tripRow(2, 1))
+	})
+}
+
+func TestTwoLentQueriesThatOverlapAcrossADumpsRestoreHideNoLoss(t *testing.T) {
+	t.Parallel()
+	_, s, gone := withoutNodes(t, asyncPair)
+	b := pgxBorrower(t, gone, balancerOf(t, s.Primary()), balancerOf(t, s.Members[1]))
+	restore := s.dump()
+	var earlier, later string
+	writeBusyRow(t, s.Primary(), 2)
+	b.onReplica(&earlier, 2)
+	restore("--single-transaction")
+	writeBusyRow(t, s.Primary(), 1)
+	eventually(t, func() error {
+		later = ""
+		trip, err := b.read(&later)
+		return errors.Join(err, complain(err != nil || *trip == busyTrip{1, 1, 1, true}, "got %v", trip))
+	})
+	both := token.WithoutKeys(earlier + "," + later)
+	b.gets(&both, "lost", "1")
+	b.gets(&later, "1")
+}
+
+func TestAWriteAfterAParallelRestoreDoesNotHideAnEarlierOnesLoss(t *testing.T) {
+	variants(t, map[string]bool{"by a superuser": false, "whose tokens cannot name the database": true}, func(t *testing.T, unnamed bool) {
+		c := prepare(t, solo)
+		s := c.shards[0]
+		if unnamed {
+			s.exec("CREATE ROLE humble; REVOKE EXECUTE ON FUNCTION pg_control_system FROM PUBLIC; GRANT USAGE ON SCHEMA freshet TO humble; ALTER FUNCTION freshet.database_id OWNER TO humble")
+		}
+		c.start(1)
+		installation, err := pgbin.Find()
+		check(t, err)
+		archive := filepath.Clean(s.Primary().DataDir) + ".dump"
+		check(t, installation.Command("pg_dump", "--format=custom", "--file", archive, s.Primary().DSN).Run())
+		for rev := 1; rev <= 2; rev++ {
+			loser := c.tokenOf(s.Primary(), 1, rev)
+			output, err := installation.Command("pg_restore", "--jobs=4", "--clean", "--if-exists", "--dbname", s.Primary().DSN, archive).CombinedOutput()
+			check(t, complain(err == nil, "pg_restore: %v\n%s", err, output))
+			later := c.tokenOf(s.Primary(), 2, rev)
+			c.follows("trips:2", tripRow(2, rev))
+			c.isToldOnce(token.WithoutKeys(loser+","+later), "trips:1", tripRow(1, 0))
+			c.reads(c.resume(later).Get, "trips:2", tripRow(2, rev))
+			c.knowsTheLogOf(c.tokenOf(s.Primary(), 2, 9), "trips:2", tripRow(2, 9))
+		}
+	})
 }

@@ -197,3 +197,62 @@ func TestAWriteThatAMoveUnderTheLastSetUpLeftBehindIsReported(t *testing.T) {
 		c.isToldOnce(loser, "trips:4", tripRow(4, 0))
 	})
 }
+
+// The return compares no rows, so under the last set-up only the other shard's earlier take shows that it happened.
+func TestAWriteIsReportedThoughItsBucketReturnedUncheckedAndLeftAgain(t *testing.T) {
+	steps := map[string]int{"before the first move": 0, "before the return": 1, "before the last move": 2, "after all moves": 3}
+	variants(t, steps, func(t *testing.T, upgradeAt int) {
+		c, home, away := withLastSetUp(t)
+		reach := func(step int) {
+			if step == upgradeAt {
+				c.setUp(home)
+				c.setUp(away)
+			}
+		}
+		reach(0)
+		restore := home.snapshot(home.Primary())
+		away.exec(home.release("{0}"))
+		restore()
+		loser := c.tokenOf(home.Primary(), 4, 1)
+		home.release("{0}")
+		reach(1)
+		home.asMover("UPDATE trips SET rev = 0 WHERE id = 4")
+		home.exec(away.releaseUnread("{0}"))
+		reach(2)
+		last := c.tokenOf(home.Primary(), 8, 0)
+		away.exec(home.release("{0}"))
+		reach(3)
+		c.start(1)
+		c.follows("trips:4", tripRow(4, 0))
+		c.isToldOnce(loser, "trips:4", tripRow(4, 0))
+		c.reads(c.resume(last).Get, "trips:8", tripRow(8, 0))
+	})
+}
+
+// The shard that leaves never gets the split, so its account has fewer buckets than the store.
+func TestARemovedShardsReceiptsCountForThePartsOfItsBuckets(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, layout{shards: 3, settings: sixBuckets})
+	first, second, leaving := c.shards[0], c.shards[1], c.shards[2]
+	passing, own := c.tokenOf(first.Primary(), 6, 0), c.tokenOf(leaving.Primary(), 11, 0)
+	leaving.exec(first.releaseUnread("{0}"))
+	second.exec(leaving.releaseUnread("{0,5}"))
+	restore := leaving.snapshot(leaving.Primary())
+	second.exec(leaving.releaseUnread("{2}"))
+	restore()
+	loser := c.tokenOf(leaving.Primary(), 8, 1)
+	leaving.releaseUnread("{2}")
+	c.start(2)
+	c.awaitAccount(func(account protocol.Remains) bool { return account.Shard == 2 && account.Emptied })
+	c.removeLastShard()
+	c.stopAllNodes()
+	c.settings = "routing: {by: modulo, buckets: 12, initial_shards: 3}"
+	eventually(t, func() error { return first.Primary().Exec(t.Context(), "SET freshet.mover = on; "+c.setupSQL(0)) })
+	eventually(t, func() error { return second.Primary().Exec(t.Context(), "SET freshet.mover = on; "+c.setupSQL(1)) })
+	c.startUpgradedNodes()
+	first.exec(second.release("{6,8}"))
+	c.follows("trips:8", tripRow(8, 0))
+	c.reads(c.resume(passing).Get, "trips:6", tripRow(6, 0))
+	c.reads(c.resume(own).Get, "trips:11", tripRow(11, 0))
+	c.isToldOnce(loser, "trips:8", tripRow(8, 0))
+}

@@ -78,7 +78,9 @@ type Ceiling struct {
 
 // Run says how much of one primary's log has survived beyond doubt.
 type Run struct {
-	Name     token.Incarnation
+	Name token.Incarnation
+	// Mark goes into the name that readers get: see token.Incarnation.After.
+	Mark     origin.RestoreMark
 	Timeline wal.Timeline
 	// A writer's part is on the log that the node follows from Since to Wrote, and a node's to Kept.
 	Since, Wrote, Kept wal.LSN
@@ -94,7 +96,7 @@ type (
 		lsn      word[wal.LSN]
 	}
 	run struct {
-		name               word[token.Incarnation]
+		name, readersName  word[token.Incarnation]
 		timeline           word[wal.Timeline]
 		since, wrote, kept word[wal.LSN]
 	}
@@ -134,6 +136,7 @@ func (r *Record) Set(s *State) {
 	for i, known := range s.Runs {
 		to := &r.runs[i]
 		to.name.set(known.Name)
+		to.readersName.set(known.Name.After(known.Mark))
 		to.timeline.set(known.Timeline)
 		to.since.set(known.Since)
 		to.wrote.set(known.Wrote)

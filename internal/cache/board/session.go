@@ -144,8 +144,10 @@ func (r *Record) knows(part *token.Part, arrived clock.Instant) bool {
 		return false
 	}
 	for i := range r.runCount.upTo(MaxRuns) {
-		if run := &r.runs[i]; run.name.get() == part.Incarnation && run.timeline.get() == at.Timeline {
-			return run.has(at.LSN, part.Exact)
+		run := &r.runs[i]
+		named := run.name.get() == part.Incarnation || (run.readersName.get() == part.Incarnation && !part.Exact)
+		if named && run.timeline.get() == at.Timeline {
+			return run.has(at.LSN, part.Exact) && run.since.get() <= part.Place().LSN
 		}
 	}
 	return false
@@ -169,7 +171,7 @@ func (r *Record) reaches(meta *memory.Meta, part *token.Part) bool {
 func (r *Record) place(id keyspace.Shard, at wal.Position) (token.Part, bool) {
 	for i := range r.runCount.upTo(MaxRuns) {
 		if run := &r.runs[i]; run.timeline.get() == at.Timeline {
-			part := token.Part{Shard: id, Badge: r.badge.get(), Epoch: r.standing.epoch.get(), Position: at, Incarnation: run.name.get()}
+			part := token.Part{Shard: id, Badge: r.badge.get(), Epoch: r.standing.epoch.get(), Position: at, Incarnation: run.readersName.get()}
 			return part, run.has(at.LSN, false)
 		}
 	}

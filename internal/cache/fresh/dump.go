@@ -105,8 +105,33 @@ func (g *Lineage) namesDatabase(part *token.Part) bool {
 	return part.NamesDatabase() && !slices.ContainsFunc(g.marks, onlyARestore)
 }
 
-// setApart keeps a reader's part from before a dump from merging with later ones, and reports whether it was such a part.
-// A reader's part cannot name a database, so it becomes a writer's that names none. It is lost as either.
+// markOf returns the mark that goes into a run's name in readers' parts, which is zero unless a dump may have been restored during that run.
+func (g *Lineage) markOf(r *run) origin.RestoreMark {
+	if r.floor > r.Start.Replayed {
+		return g.mark()
+	}
+	return 0
+}
+
+// unmarked returns the name of a part's run, less the present mark. A name with an earlier mark is of no known run, so its part is lost.
+func (g *Lineage) unmarked(part *token.Part) token.Incarnation {
+	if g.mark() == 0 || part.Exact || part.Open() {
+		return part.Incarnation
+	}
+	plain := token.Part{Incarnation: part.Incarnation.Before(g.mark())}
+	known := g.noteOf(plain.Incarnation) >= 0
+	for i := range g.runs {
+		_, ofRun := g.runs[i].rollbacksBefore(&plain)
+		known = known || ofRun
+	}
+	if known {
+		return plain.Incarnation
+	}
+	return part.Incarnation
+}
+
+// setApart keeps a reader's part from before a dump from merging with later ones that have no mark, as release 0.5's rollout makes them.
+// It reports whether the part was such a one. That becomes a writer's which names no database, and is lost as either.
 func (v *View) setApart(part *token.Part) bool {
 	g := &v.Lineage
 	replaced := part.Position.LSN < g.floor() && part.Seen() && part.Incarnation == g.Current && !v.disowns(part)

@@ -366,9 +366,10 @@ func (g *Lineage) Discarded(booted origin.ServerTime, upper wal.LSN) bool {
 
 // find returns the run that a part names, or nil.
 func (g *Lineage) find(part *token.Part) (found *run) {
+	name := g.unmarked(part)
 	for i := len(g.runs) - 1; i >= 0; i-- {
 		r := &g.runs[i]
-		if r.name != part.Incarnation || r.History.Timeline != part.Position.Timeline || !g.inDatabase(r, part) {
+		if r.name != name || r.History.Timeline != part.Position.Timeline || !g.inDatabase(r, part) {
 			continue
 		} else if g.isCurrent(i) {
 			return r
@@ -396,12 +397,13 @@ func (v *View) place(part *token.Part, at wal.Position) {
 		ofThisLog := r.History.Timeline == at.Timeline && r.History.System == v.History.System && r.floor != wal.Never
 		if ofThisLog && at.LSN <= r.shared && !r.seam(false).Min(r.suspected).Lacks(at.LSN) {
 			part.Position.LSN = max(at.LSN, r.since, r.floor)
-			part.Incarnation = r.nameAt(part.Position.LSN)
+			part.Incarnation = r.nameAt(part.Position.LSN).After(g.markOf(r))
 			return
 		}
 	}
 	if part.Incarnation != 0 {
 		part.Position = wal.Position{Timeline: v.History.Timeline, LSN: max(at.LSN, g.floor())}
-		part.Incarnation = g.runs[len(g.runs)-1].nameAt(part.Position.LSN)
+		current := &g.runs[len(g.runs)-1]
+		part.Incarnation = current.nameAt(part.Position.LSN).After(g.markOf(current))
 	}
 }

@@ -140,7 +140,7 @@ func (v *View) surviving(i int) board.Run {
 	}
 	sure := r.suspected.Min(wal.SeamAt(min(end, r.shared)))
 	wrote, kept := sure.Min(r.seam(true)), sure.Min(r.seam(false))
-	return board.Run{Name: r.name, Timeline: r.History.Timeline, Since: max(r.since, r.floor, r.RolledBack),
+	return board.Run{Name: r.name, Mark: g.markOf(r), Timeline: r.History.Timeline, Since: max(r.since, r.floor, r.RolledBack),
 		Wrote: min(wrote.Replayed, wrote.Resumed, g.recordedEnd(r.name)), Kept: min(kept.Replayed, kept.Resumed)}
 }
 

@@ -85,6 +85,7 @@ func (j jumble) view(id keyspace.Shard) *View {
 	g := &v.Lineage
 	if j.rarely() {
 		g.NoteMark(origin.RestoreMark(j.IntN(3)))
+		g.tableRestored = j.lsn()
 	}
 	g.history, g.Unanimous, g.progress = v.History, j.instant(), Progress{Held: j.lsn(), Seen: j.instant()}
 	for range 1 + j.IntN(5) {
@@ -136,6 +137,9 @@ func (j jumble) layout(l *Layout, shards []*Shard) {
 func (j jumble) part() token.Part {
 	p := token.Part{Shard: keyspace.Shard(j.IntN(3)), Epoch: j.epoch(), Position: wal.Position{Timeline: j.timeline(), LSN: j.lsn()},
 		Incarnation: token.IncarnationOf(j.booted()), Exact: j.IntN(2) == 0}
+	if j.rarely() {
+		p.Incarnation = p.Incarnation.After(origin.RestoreMark(j.IntN(3)))
+	}
 	if j.rarely() {
 		p.Badge, p.Database = keyspace.LeastBadge+keyspace.Badge(j.IntN(2)), token.DatabaseOf(wal.SystemID(1+j.IntN(2))).After(origin.RestoreMark(j.IntN(3)))
 	}

@@ -82,10 +82,12 @@ func (r *run) rollbacksBefore(part *token.Part) (count protocol.Count, ofRun boo
 
 // inRunsName returns a part as it would be had its run never been rolled back, and whether it may be of a log that a rollback discarded.
 func (g *Lineage) inRunsName(part *token.Part) (_ token.Part, mayPrecedeRollback bool) {
-	plain := *part
+	unmarked := *part
+	unmarked.Incarnation = g.unmarked(part)
+	plain := unmarked
 	for i := range g.runs {
 		r := &g.runs[i]
-		if count, ofRun := r.rollbacksBefore(part); ofRun {
+		if count, ofRun := r.rollbacksBefore(&unmarked); ofRun {
 			outdated := part.Exact || (count < r.Rollbacks && !flaw.On(flaw.Rollback))
 			plain.Incarnation = r.name
 			mayPrecedeRollback = mayPrecedeRollback || (outdated && !part.Open() && part.Position.LSN < r.RolledBack)

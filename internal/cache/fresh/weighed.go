@@ -26,7 +26,7 @@ var weighed = map[reflect.Type]weighing{
 	reflect.TypeFor[Lineage]():      {"runs history Current progress Unanimous notes tableRestored marks unverified", "start astray astrayFrom astrayOn badges recalled replaced segmentBytes Conferred"},
 	reflect.TypeFor[Progress]():     {"Held Seen", "Unquorate Durable Heritage Twin Idle NextXID Changed recalled watching"},
 	reflect.TypeFor[run]():          {"Run name shared suspected since floor unnoted disinherited", "member hearsay"},
-	reflect.TypeFor[protocol.Run](): {"History Wrote Kept UpgradedTo Changed Watched RolledBack Rollbacks", "Booted Start Held Safe Heritage Twin Idle Restored Recovery Interlude InterludeAfter NextXID Clean Interrupted"},
+	reflect.TypeFor[protocol.Run](): {"History Wrote Kept UpgradedTo Changed Watched RolledBack Rollbacks Start", "Booted Held Safe Heritage Twin Idle Restored Recovery Interlude InterludeAfter NextXID Clean Interrupted"},
 	reflect.TypeFor[wal.History]():  {"System Timeline Forks", "Targeted"},
 	reflect.TypeFor[Cutoff]():       {"Since Floor Proven", ""},
 	reflect.TypeFor[Table]():        {"Drop Entries Absences", ""},

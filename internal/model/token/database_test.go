@@ -3,6 +3,7 @@ package token
 import (
 	"testing"
 
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
@@ -20,5 +21,16 @@ func TestPartsOfTwoDatabasesKeepTheirFieldsAndDoNotMerge(t *testing.T) {
 		if part.Database != want[i].Database || part.Epoch != want[i].Epoch || part.Position != want[i].Position {
 			t.Errorf("got %+v, want %+v", part, want[i])
 		}
+	}
+}
+
+func TestEachMarkGivesARunAnotherName(t *testing.T) {
+	run, names := IncarnationOf(1<<30-1), map[Incarnation]bool{}
+	for mark := range origin.RestoreMark(databases) {
+		name := run.After(mark)
+		if names[name] || name.Before(mark) != run || name>>incarnationBits != 1 || (name == run) != (mark == 0) {
+			t.Fatalf("mark %d gives the name %x", mark, name)
+		}
+		names[name] = true
 	}
 }

@@ -19,6 +19,24 @@ func IncarnationOf(booted origin.ServerTime) Incarnation {
 	return 1<<incarnationBits | Incarnation(booted)%(1<<incarnationBits)
 }
 
+// After returns the name in which a reader gets the run's positions once a dump has been restored in it. A reader's part cannot name
+// a Database, since package rollout takes such a part for its own. So this name is what keeps clients from merging it with one from before the restore.
+func (i Incarnation) After(mark origin.RestoreMark) Incarnation {
+	return i.plus(Incarnation(mark) * markStride)
+}
+
+// Before undoes After.
+func (i Incarnation) Before(mark origin.RestoreMark) Incarnation {
+	return i.plus(-Incarnation(mark) * markStride)
+}
+
+// markStride is odd, so that no two marks give one name.
+const markStride = 0x1B873593
+
+func (i Incarnation) plus(n Incarnation) Incarnation {
+	return i&(1<<incarnationBits) | (i+n)%(1<<incarnationBits)
+}
+
 // A part with no incarnation comes from a node that has heard from no primary yet.
 //
 //	                     EPOCH                      LOG

@@ -72,7 +72,7 @@ type Verdict struct {
 
 // Follow judges one bucket's lines, given its owner and the epoch of that one's claim.
 func Follow(lines []Line, owner Book, claimed keyspace.Epoch) Verdict {
-	w := walk{lines: slices.Clone(lines), carried: map[release]bool{}}
+	w := walk{lines: slices.Clone(lines), carried: map[release]bool{}, behind: map[Book]keyspace.Epoch{}}
 	slices.SortFunc(w.lines, func(a, b Line) int { return cmp.Compare(b.Epoch, a.Epoch) })
 	w.follow(owner, claimed+1)
 	return Verdict{w.leftBehind(), w.unfounded}
@@ -87,6 +87,7 @@ type walk struct {
 	// lines has the latest first.
 	lines     []Line
 	carried   map[release]bool
+	behind    map[Book]keyspace.Epoch
 	unfounded keyspace.Epoch
 }
 
@@ -122,7 +123,23 @@ func (w *walk) carry(r release) {
 	if !w.carried[r] {
 		w.carried[r] = true
 		w.follow(r.book, r.epoch)
+		if elsewhere := w.unrecordedReturn(r); elsewhere != 0 {
+			w.behind[r.book] = max(w.behind[r.book], elsewhere)
+		}
 	}
+}
+
+// unrecordedReturn returns an epoch at which another shard had the bucket, if it then came to a release's shard by a take that left no line.
+// Only a release with a blank receipt can follow such a take, which has also overwritten that shard's release before it.
+func (w *walk) unrecordedReturn(r release) keyspace.Epoch {
+	if !slices.Contains(w.lines, Line{Book: r.book, Epoch: r.epoch, Receipt: origin.Blank}) {
+		return 0
+	}
+	last := slices.IndexFunc(w.lines, func(l Line) bool { return l.Epoch < r.epoch })
+	if last < 0 || slices.ContainsFunc(w.lines, func(l Line) bool { return l.Book == r.book && l.Epoch == w.lines[last].Epoch }) {
+		return 0
+	}
+	return w.lines[last].Epoch
 }
 
 // leftBehind returns the epoch of each book's last release that is not carried. One that a shard has forgotten came before its book's first line.
@@ -132,7 +149,7 @@ func (w *walk) leftBehind() map[Book]keyspace.Epoch {
 		receipts int
 		blank    bool
 	}
-	behind, books := map[Book]keyspace.Epoch{}, map[Book]summary{}
+	behind, books := w.behind, map[Book]summary{}
 	for _, l := range w.lines {
 		if !l.Taken && !w.carried[release{l.Book, l.Epoch}] {
 			behind[l.Book] = max(behind[l.Book], l.Epoch)

@@ -30,7 +30,7 @@ BEGIN
         AND coalesce(pg_partition_root(conrelid), conrelid) IN (SELECT relation FROM freshet.keys)) THEN
     restored := -1;
   END IF;
-  RETURN json_build_object('Notes', freshet.runs(), 'Restored', greatest(restored, 0), 'Restoring', restored < 0,
+  RETURN json_build_object('Notes', freshet.runs(), 'Restored', greatest(restored, 0), 'Restoring', restored < 0, 'Mark', freshet.restore_mark(),
     'Recovered', pg_last_wal_replay_lsn() IS NOT NULL, 'Age', (extract(epoch FROM clock_timestamp() - began) * 1e9)::bigint);
 END
 $$;
