@@ -113,3 +113,26 @@ def test_keys_are_spelled() -> None:
 def test_an_error_crosses_processes() -> None:
     error = pickle.loads(pickle.dumps(freshet.RefusedError("too busy", "trips:1")))
     assert (error.code, error.retryable, error.reason, error.key) == ("refused", True, "too busy", "trips:1")
+
+
+SENT, OTHER, NOTE = "f1.0.1.1.100", "f1.1.1.1.200", "f1.65534.1.1.1"
+
+
+@pytest.mark.parametrize(
+    ("method", "token", "replaces", "holds"),
+    [
+        ("GET", OTHER, _http.digest(SENT), {OTHER}),
+        ("GET", OTHER, "", {SENT, OTHER}),
+        ("GET", OTHER, None, {SENT, OTHER}),
+        ("GET", "malformed", _http.digest(SENT), {SENT}),
+        ("POST", f"{OTHER},{NOTE}", "someone else's", {SENT, OTHER}),
+        ("GET", OTHER, "someone else's", {SENT, "strict"}),
+    ],
+)
+def test_a_response_replaces_only_what_it_says_it_began_from(
+    method: str, token: str, replaces: str | None, holds: set[str]
+) -> None:
+    session = freshet.Session(_tokens.Tokens(SENT))
+    with session.outgoing(method) as call:
+        call.merge({"Freshet-Token": token, "Freshet-Token-Replaces": replaces})
+    assert {"strict" if _tokens.is_strict_part(part) else part for part in session.token.split(",")} == holds

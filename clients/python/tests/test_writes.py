@@ -224,8 +224,9 @@ def test_a_failed_token_is_no_failed_commit(box: Sandbox, cache: freshet.Cache, 
 
 
 @pytest.mark.parametrize("blocking", [True, False])
-def test_a_late_token_holds_back_no_result_and_harms_no_later_statement(box: Sandbox, blocking: bool) -> None:
-    hasty = box.connect(timeout=0.05, wait=False)
+@pytest.mark.parametrize("piped", [False, True])
+def test_a_late_token_holds_back_no_result_and_harms_no_statement(box: Sandbox, blocking: bool, piped: bool) -> None:
+    hasty = box.connect(timeout=0.2, wait=False)
     run = asyncio.new_event_loop().run_until_complete
 
     def done(result: Any) -> Any:
@@ -237,7 +238,9 @@ def test_a_late_token_holds_back_no_result_and_harms_no_later_statement(box: San
         db = hasty.wrap(
             done((psycopg.Connection if blocking else psycopg.AsyncConnection).connect(dsn, autocommit=True))
         )
-        assert done(db.execute("INSERT INTO freshet.rows VALUES (1)")).rowcount == 1
+        cursor, insert = db.cursor(), "INSERT INTO freshet.rows VALUES (%s)"
+        done(cursor.executemany(insert, [[1]]) if piped else cursor.execute(insert, [1]))
+        assert cursor.rowcount == 1
         done(db.commit())
         assert (kinds(session.token), db.info.transaction_status.name) == ({"strict"}, "ACTIVE")
         holder.execute("SELECT pg_advisory_unlock(1)")
@@ -298,7 +301,8 @@ def test_tasks_that_share_a_pool_see_their_writes(box: Sandbox, cache: freshet.C
 def test_a_wrapped_connection_is_freed_as_soon_as_it_is_dropped(box: Sandbox, cache: freshet.Cache) -> None:
     gc.disable()
     try:
-        with cache.wrap(psycopg.connect(box.dsn())) as db:
+        with cache.session(), cache.wrap(psycopg.connect(box.dsn(), autocommit=True)) as db:
+            db.cursor().executemany(PUT, [(3002, "dropped")])
             dropped = weakref.ref(db)
         del db
         assert dropped() is None

@@ -17,6 +17,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from functools import lru_cache
 from time import monotonic
 from typing import Any, NamedTuple
 
@@ -34,6 +35,8 @@ _TOKEN = b"SELECT freshet.token()"
 _DURABLE_TOKEN = b"SET LOCAL synchronous_commit = on; " + _TOKEN
 """Under synchronous_commit = off, this waits until the commit is durable. No read would show it sooner."""
 _BACKEND_PID = b"SELECT pg_catalog.pg_backend_pid()"
+
+_MAX_REMEMBERED_BYTES = 8 << 10
 
 _STATEMENTS = {"_execute_gen", "_executemany_gen_pipeline", "_executemany_gen_no_pipeline", "_stream_send_gen"}
 _STATEMENTS |= {"_declare_gen", "_start_copy_gen"}
@@ -59,7 +62,8 @@ class _Operation(NamedTuple):
     commits: bool = False
     """It may commit a transaction block."""
     rolls_back: bool = False
-    exits_pipeline: bool = False
+    ends_pipeline: weakref.ref[Any] | None = None
+    """The pipeline whose outermost block it leaves."""
 
 
 class _NoTokenError(Exception):
@@ -150,15 +154,23 @@ def _describe(gen: PQGen[object], connection: _Connection) -> _Operation:
     arguments = inspect.getgeneratorlocals(gen) if inspect.isgenerator(gen) else {}
     owner = arguments.get("self")
     if name == "_exit_gen" and isinstance(owner, psycopg.Pipeline | psycopg.AsyncPipeline):
-        return _Operation(exits_pipeline=getattr(owner, "level", None) == 1)
+        is_outermost = getattr(owner, "level", None) == 1 and hasattr(owner, "_exit")
+        return _Operation(ends_pipeline=weakref.ref(owner) if is_outermost else None)
     if name == "_exit_gen" and isinstance(owner, psycopg.Transaction | psycopg.AsyncTransaction):
         rolls_back = bool(arguments.get("exc_val")) or owner.force_rollback
         return _Operation(commits=not rolls_back and getattr(owner, "_outer_transaction", True), rolls_back=rolls_back)
     text = _text(arguments.get("query", arguments.get("statement")), connection) if name in _STATEMENTS else None
     if text is None:
         return _Operation(writes=True, commits=True)
-    rolls_back = len(text) < 20 and text.strip("; \n").lower() == "rollback"
+    return _remembered_statement(text) if len(text) < _MAX_REMEMBERED_BYTES else _statement(text)
+
+
+def _statement(text: str) -> _Operation:
+    rolls_back = text.strip("; \n").lower() == "rollback"
     return _Operation(is_statement=True, writes=may_write(text), commits=may_commit(text), rolls_back=rolls_back)
+
+
+_remembered_statement = lru_cache(512)(_statement)
 
 
 def _text(query: object, connection: _Connection) -> str | None:
@@ -221,7 +233,7 @@ class _Watch:
         if not self._writers:
             return False
         operation, status = self._operation, self._pgconn.transaction_status
-        if self._in_pipeline and not operation.exits_pipeline:
+        if self._in_pipeline and not operation.ends_pipeline:
             # A pipeline commits when it syncs, and takes no simple query until it ends.
             if self._commit_is_piped or not operation.is_statement:
                 self._give(None)
@@ -233,7 +245,7 @@ class _Watch:
         elif operation.rolls_back:
             self._writers.clear()
         else:
-            return not self._pgconn.pipeline_status or operation.exits_pipeline
+            return self._in_pipeline or not self._pgconn.pipeline_status
         return False
 
     def failed(self) -> None:
@@ -276,8 +288,10 @@ class _Watch:
 
     def take_token(self) -> PQGen[None]:
         """Gives the writers a token for all that the connection has committed."""
-        if self._in_pipeline:
-            self._pgconn.exit_pipeline_mode()  # psycopg does so next, and libpq allows it twice.
+        if self._operation.ends_pipeline and (pipeline := self._operation.ends_pipeline()):
+            # psycopg would leave pipeline mode next, and raise an error if our query were still running.
+            pipeline._exit(None)
+            pipeline._exit = lambda _: None
         if self._pooled is None:  # A pooler makes up the process id that it tells its clients.
             self._pooled = (yield from self._ask(_BACKEND_PID)) != str(self._pgconn.backend_pid)
         if self._pooled:
