@@ -110,8 +110,11 @@ def cpu(valkey_server: str) -> None:
                 )
 
 
-async def lost_seconds(read: Read, fault: Callable[[], object]) -> float:
-    """Offers reads at a steady rate around a fault. Those with no answer within 10 ms are lost."""
+async def lost_seconds(read: Read, fault: Callable[[], object]) -> tuple[float, float]:
+    """Offers reads at a steady rate around a fault. Those with no answer within 10 ms are lost.
+
+    It also returns how much of that was late before it was sent, as when a busy machine stalls this process.
+    """
     rate, seconds, began = 1000, 5, time.monotonic()
 
     async def is_late(due: float) -> bool:
@@ -121,14 +124,15 @@ async def lost_seconds(read: Read, fault: Callable[[], object]) -> float:
             return time.monotonic() - due > 0.01
         return True
 
-    reads = []
+    reads, stalled = [], 0
     for number in range(rate * seconds):
         due = began + number / rate
         await asyncio.sleep(due - time.monotonic())
+        stalled += time.monotonic() - due > 0.01
         if number == rate // 2:
             fault()
         reads.append(asyncio.create_task(is_late(due)))
-    return sum(await asyncio.gather(*reads)) / rate
+    return sum(await asyncio.gather(*reads)) / rate, stalled / rate
 
 
 def faults(copies: str) -> None:
@@ -145,8 +149,9 @@ def faults(copies: str) -> None:
                 for cache in caches:
                     retried(cache.get_many, keys)
                 pid = box.info["nodes"][0]["pid"]
-                lost = asyncio.run(lost_seconds(read, lambda: os.kill(pid, fault)))  # noqa: B023
-                print(f"{name}, {'no fault' if fault == signal.SIGCONT else fault.name}: lost_s {lost:.3f}")
+                lost, stalled = asyncio.run(lost_seconds(read, lambda: os.kill(pid, fault)))  # noqa: B023
+                what = "no fault" if fault == signal.SIGCONT else fault.name
+                print(f"{name}, {what}: lost_s {lost:.3f}, of which {stalled:.3f} before sending")
                 if fault == signal.SIGSTOP:
                     os.kill(pid, signal.SIGCONT)
                 elif fault == signal.SIGKILL:
