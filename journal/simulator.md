@@ -9,7 +9,7 @@ processes give a few faults a minute and cannot replay one.
 
 `internal/lab/sim` runs the real `keeper`, `cache`, `proof`, `store`, `token` and `placement` on one
 goroutine and virtual time. `pgmodel` stands in for PostgreSQL, and `check` judges each answer from
-the model's own record of versions. Neither shares logic with the tier. After the faults, every
+the model's own record of versions. Neither shares logic with the tier. What this page says that the checker allows of `LOST` has given way to [counts and budgets](independent-judge.md). After the faults, every
 holder must answer every key strictly and then from memory, with no read or slot left over.
 
 Each seed draws a few kinds of fault rather than all, so that rare meetings come up more often.

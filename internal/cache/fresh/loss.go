@@ -107,7 +107,8 @@ func (l *Layout) Doubts(v *View, r *Read) bool {
 func (t *session) forgetLost(l *Layout, v *View) (loss string) {
 	for i := len(t.parts) - 1; i >= 0; i-- {
 		part := &t.parts[i]
-		if t.fateFor(l, v, part) != lost {
+		alarmist := flaw.On(flaw.Alarmist) && !part.Exact && part.Shard == v.Shard && part.Position.Timeline < v.History.Timeline
+		if t.fateFor(l, v, part) != lost && !alarmist {
 			continue
 		}
 		wholeShard := !t.names(part) || l.overlaps(t.read.Key)

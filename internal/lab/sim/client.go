@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -185,15 +184,17 @@ func (c *client) read(s step, mode cache.Mode, keys ...*pgmodel.Key) {
 		q := &request{Read: check.Read{Key: key, Session: session}, mode: mode, token: []byte(sent.Text), unlucky: c.unlucky}
 		q.answered = func(answer cache.Answer) {
 			if !s.wanted() {
-				q.Session = nil
+				q.Abandoned = true
 			}
 			w.judge(q, answer)
 			switch {
-			case q.Session == nil:
+			case q.Session == nil, q.Abandoned:
 			case answer.Status == cache.Found || answer.Status == cache.Absent:
 				c.tokens.Advance(sent, answer.Token)
+				c.session.Answered(w.Now())
 			case answer.Status == cache.Lost:
 				c.tokens.Forget(sent, answer.Token)
+				c.session.Answered(w.Now())
 			}
 			if missing--; missing == 0 {
 				s.end()
@@ -289,16 +290,15 @@ func (w *World) judge(q *request, answer cache.Answer) {
 	if w.tracing() {
 		w.logf("%s", describeAnswer(q, answer))
 	}
-	q.Token = q.token
+	if len(q.token) > 0 {
+		q.Evidence = tokens{sent: q.token, returned: answer.Token}
+	}
 	switch answer.Status {
 	case cache.Found, cache.Absent, cache.Invalid:
 		w.judgeValue(q, answer)
 	case cache.Lost:
 		w.counts.Lost++
-		if !slices.ContainsFunc(w.store.Shards, (*pgmodel.Shard).MayHaveLostWrites) {
-			w.counts.NeedlessAlarms++
-		}
-		w.checker.Lost(q.Read, w.placesGivenUp(q.token, answer.Token))
+		w.checker.Lost(q.Read, w.store.Shards)
 		return
 	case cache.Elsewhere:
 		w.counts.Redirected++
@@ -336,17 +336,4 @@ func (w *World) judgeValue(q *request, answer cache.Answer) {
 
 func saysTooLong(answer cache.Answer) bool {
 	return answer.Status == cache.Invalid && strings.Contains(answer.Reason, "max_rows")
-}
-
-// placesGivenUp returns the places of the parts that a read sent, and that its answer does not give back.
-func (w *World) placesGivenUp(sent, returned []byte) (places []check.Place) {
-	before, _ := token.Parse(nil, sent)
-	after, _ := token.Parse(nil, returned)
-	for _, p := range before {
-		if !slices.ContainsFunc(after, func(kept token.Part) bool { return reflect.DeepEqual(kept, p) }) {
-			known, watched := w.remembered(&p)
-			places = append(places, check.Place{Shard: w.store.Shards[p.Shard], Position: p.Position, Run: p.Incarnation, Writer: p.Exact, Recorded: p.Recorded(), Forgotten: !known, Watched: watched})
-		}
-	}
-	return places
 }

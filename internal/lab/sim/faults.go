@@ -41,7 +41,7 @@ func (w *World) last(d time.Duration, undo func(), format string, args ...any) {
 
 func (w *World) killNode(n *node, d time.Duration) {
 	w.kill(n)
-	w.nodeBack = max(w.nodeBack, w.Now()+d)
+	w.checker.NodesAway = true
 	w.expire(n, d)
 	w.last(d, func() { w.start(n) }, "%s is killed", n.id)
 }
@@ -63,7 +63,7 @@ func (w *World) restartNode(n *node, d time.Duration) {
 
 func (w *World) pauseNode(n *node, d time.Duration) {
 	n.awake.Shut()
-	w.nodeBack = max(w.nodeBack, w.Now()+d)
+	w.checker.NodesAway = true
 	w.expire(n, d)
 	w.last(d, n.awake.Open, "%s is paused", n.id)
 }
@@ -97,7 +97,7 @@ func (w *World) cutFromNodes(n *node, in, out bool, d time.Duration) {
 			paths = append(paths, path{from: n, to: other})
 		}
 	}
-	w.nodeBack = max(w.nodeBack, w.Now()+d)
+	w.checker.NodesAway = true
 	w.cut(paths, d, "%s is cut off from the nodes (in: %t, out: %t)", n.id, in, out)
 }
 
@@ -108,6 +108,7 @@ func (w *World) cutFromMembers(nodes []*node, members []*pgmodel.Member, d time.
 			paths = append(paths, path{from: n, member: m})
 		}
 	}
+	w.checker.NodesAway = true
 	w.cut(paths, d, "%d nodes from %s on are cut off from %d members from %s on", len(nodes), nodes[0].id, len(members), members[0].Name)
 }
 

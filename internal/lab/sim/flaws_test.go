@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/model/flaw"
 )
 
@@ -26,6 +27,12 @@ func firstFailure(t *testing.T, rule flaw.Flaw, s Scenario, seeds uint64) failur
 	return f
 }
 
+// firstFailureByChance is firstFailure among random faults. A few of their seeds have a needless alarm with every rule in place.
+func firstFailureByChance(t *testing.T, rule flaw.Flaw, s Scenario, seeds uint64) failure {
+	t.Helper()
+	return firstFailure(t, rule, s.tolerating(check.Unwatched), seeds)
+}
+
 func TestEachHistoryFailsWithoutItsRule(t *testing.T) {
 	for _, h := range slices.Concat(histories, losses, recoveries, lookbacks, overlaps, emptiedLists, answeringTwins, []history{halfShown}) {
 		t.Run(string(h.rule), func(t *testing.T) {
@@ -41,14 +48,14 @@ func TestRandomFaultsFindEachFlaw(t *testing.T) {
 	for _, h := range histories {
 		// Random faults bring no spare, and almost never keep two guards busy at once.
 		if h.rule != flaw.SyncNames && h.rule != flaw.Handover {
-			t.Run(string(h.rule), func(t *testing.T) { firstFailure(t, h.rule, Random, 20_000) })
+			t.Run(string(h.rule), func(t *testing.T) { firstFailureByChance(t, h.rule, Random, 20_000) })
 		}
 	}
 }
 
 // A rack's fault is this rule's own history, so finding the flaw with it shows little. Here each fault hits one server, by chance.
 func TestRandomFaultsFindTheFlawCatchUpWithoutARack(t *testing.T) {
-	v := firstFailure(t, flaw.CatchUp, randomAmong(serverFaults), 20_000).Violation
+	v := firstFailureByChance(t, flaw.CatchUp, randomAmong(serverFaults), 20_000).Violation
 	if !slices.Contains(stale, v.Promise) || falseLoss.matches(v) {
 		t.Error("that is no wrong read")
 	}

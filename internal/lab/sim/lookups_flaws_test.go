@@ -17,7 +17,7 @@ var lookupFlaws = []flaw.Flaw{
 
 func TestRandomFaultsFindEachFlawOfLookups(t *testing.T) {
 	for _, rule := range lookupFlaws {
-		t.Run(string(rule), func(t *testing.T) { firstFailure(t, rule, Lists, 500) })
+		t.Run(string(rule), func(t *testing.T) { firstFailureByChance(t, rule, Lists, 500) })
 	}
 }
 

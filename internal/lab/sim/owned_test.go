@@ -18,13 +18,11 @@ func TestReplicasBringNoLogOfARestartThatNoKeeperHasSeen(t *testing.T) {
 	}}, 40)
 }
 
-// Elsewhere the judge allows these alarms, so that they hide no other failure.
 func TestRestartsGiveNoAlarmEvenToTokensWithNoRecord(t *testing.T) {
 	t.Parallel()
 	// About three seeds in 100 show the bug.
 	rarity{first: 1, seeds: 100, limit: 12}.check(t, "U302", Scenario{"runs last only moments", writing(pgmodel.Async), func(w *World) {
 		_, primary, _, _ := w.firstShard()
-		w.checker.NoNeedlessAlarms = true
 		w.cutFromMembers(w.nodes, []*pgmodel.Member{primary}, second)
 		for range 10 {
 			w.crashMember(primary, 40*ms)

@@ -68,10 +68,10 @@ var recoveries = []history{
 	}}},
 }
 
-// readPastTheRecords leaves the sessions quiet, with tokens that no record vouches for, and allows them no needless alarm.
+// readPastTheRecords leaves the sessions quiet, with tokens that no record vouches for.
 func (w *World) readPastTheRecords() {
 	primary := w.store.Shards[0].Primary
-	w.checker.NoNeedlessAlarms, w.setup.Writes = true, 0
+	w.setup.Writes = 0
 	w.pass(100 * ms)
 	primary.Write(w.store.Keys[:2], func(pgmodel.Receipt) {})
 	primary.WriteElsewhere() // so that no token records that write

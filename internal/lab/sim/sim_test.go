@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/lab/sim/check"
 )
 
 var (
@@ -33,8 +34,16 @@ type failure struct {
 	Result
 }
 
+// totals is the sum of a sweep's results.
+type totals struct {
+	Result
+	// alarmed has the needless alarms of each seed that had any.
+	alarmed map[uint64]check.Alarms
+}
+
 // sweep runs seeds on all cores until enough have failed, and returns the failures by seed.
-func sweep(s Scenario, first, count uint64, enough int) (failures []failure, total Result) {
+func sweep(s Scenario, first, count uint64, enough int) (failures []failure, total totals) {
+	total.alarmed = map[uint64]check.Alarms{}
 	var (
 		taken   atomic.Uint64
 		mu      sync.Mutex
@@ -46,6 +55,9 @@ func sweep(s Scenario, first, count uint64, enough int) (failures []failure, tot
 				result := runSeed(s, first+i-1)
 				mu.Lock()
 				total.add(result)
+				if result.Needless.Sum() > 0 {
+					total.alarmed[first+i-1] = result.Needless
+				}
 				if result.Violation != nil {
 					if failures = append(failures, failure{first + i - 1, result}); len(failures) >= enough {
 						taken.Add(count)
@@ -80,18 +92,25 @@ func (r *Result) add(other Result) {
 	r.Redirected, r.RecordReads = r.Redirected+other.Redirected, r.RecordReads+other.RecordReads
 	r.Writes, r.Faults, r.UsualHits = r.Writes+other.Writes, r.Faults+other.Faults, r.UsualHits+other.UsualHits
 	r.LookupHits, r.TooLong = r.LookupHits+other.LookupHits, r.TooLong+other.TooLong
-	r.NeedlessAlarms += other.NeedlessAlarms
+	r.Needless.Add(other.Needless)
 	r.Events, r.Elapsed = r.Events+other.Events, r.Elapsed+other.Elapsed
 }
 
 // keepsPromises runs a scenario's seeds, or those that the flags ask for.
 func keepsPromises(t *testing.T, s Scenario, seeds uint64, open ...openSeed) {
 	t.Helper()
+	budget := budgetOf(t.Name())
 	if *seedFlag != 0 {
-		if violation := s.Run(*seedFlag, os.Stdout).Violation; violation != nil {
+		if violation := s.tolerating(leastDoubt(budget)).Run(*seedFlag, os.Stdout).Violation; violation != nil {
 			t.Fatal(violation)
 		}
 		return
+	}
+	exploring := *seedsFlag != 0 || *firstFlag != 1
+	if exploring {
+		s = s.tolerating(check.NoDoubt)
+	} else {
+		s = s.tolerating(leastDoubt(budget))
 	}
 	if *seedsFlag != 0 {
 		seeds = *seedsFlag
@@ -107,6 +126,10 @@ func keepsPromises(t *testing.T, s Scenario, seeds uint64, open ...openSeed) {
 		t.Errorf("%v\nreplay: go test ./internal/lab/sim -run '^%s$' -seed %d", f.Violation, t.Name(), f.seed)
 	}
 	t.Logf("%d seeds, %v simulated in %d events: %+v", seeds, total.Elapsed, total.Events, total.Counts)
+	reportAlarms(t, seeds, total)
+	if err := overBudget(budget, total.Needless); err != nil && !exploring {
+		t.Error(err)
+	}
 	if total.UsualHits == 0 || total.Hits == 0 || total.Waited == 0 || total.Writes == 0 {
 		t.Error("the scenario exercises too little")
 	}

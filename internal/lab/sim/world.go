@@ -87,8 +87,10 @@ type Result struct {
 	// Violation is nil if every promise was kept.
 	Violation *check.Violation
 	Counts
-	Events  uint64
-	Elapsed virtual.Time
+	// Needless counts those of the answers Lost that a session could have done without.
+	Needless check.Alarms
+	Events   uint64
+	Elapsed  virtual.Time
 }
 
 // Counts show how much a run has exercised.
@@ -96,8 +98,6 @@ type Counts struct {
 	Hits, UsualHits, Waited, Refused, Redirected, Lost, Writes, Faults, RecordReads int
 	// LookupHits are among Hits, and TooLong counts the lists that were refused for their length.
 	LookupHits, TooLong int
-	// NeedlessAlarms are those among Lost that came when no shard had lost any log.
-	NeedlessAlarms int
 }
 
 // World is one cluster, its store and its clients.
@@ -122,8 +122,6 @@ type World struct {
 	clients  []*client
 	// noAccounts says that none is written.
 	noAccounts bool
-	// nodeBack is when the last node that was killed, paused or cut off from the others was to be back, or zero.
-	nodeBack virtual.Time
 	// unanswered counts the reads that wait on a living node.
 	unanswered int
 	// lasting counts faults that have not ended.
@@ -158,7 +156,7 @@ func (s Scenario) Run(seed uint64, trace io.Writer) Result {
 	w.pass(startUp)
 	s.Play(w)
 	w.checkRecovery()
-	return Result{w.checker.Violation, w.counts, w.Events(), w.Now()}
+	return Result{w.checker.Violation, w.counts, w.checker.Needless, w.Events(), w.Now()}
 }
 
 func (w *World) build(setup Setup) {

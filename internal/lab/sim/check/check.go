@@ -1,11 +1,11 @@
 // Package check judges a simulation by the five promises.
 //
-// It sees what an outsider with a perfect clock would: acknowledgements, reads and their
-// answers, and queries at the members. It knows nothing of tokens, horizons or leases, and states
-// the staleness bound itself rather than take it from the tier.
+// It sees what an outsider with a perfect clock would: acknowledgements, reads and their answers, queries at the
+// members, and the store's own history. It states the staleness bound itself, and asks the tier nothing.
+// What the tier's tokens give away is Evidence, which can withdraw an excuse and never grants one.
 //
 // A write that a promotion or a restore discarded is no longer owed to anyone, and may be served for as long
-// as a stale value may. A session that has seen one must be told.
+// as a stale value may. A session that has seen one must be told. An alarm to any other session is needless, and is counted.
 package check
 
 import (
@@ -52,8 +52,12 @@ type Checker struct {
 	Violation *Violation
 	// NodesForget says that nodes may start after a restore. They may shed a part before they hear of it.
 	NodesForget bool
-	// NoNeedlessAlarms ends the allowance for histories that look like a loss.
-	NoNeedlessAlarms bool
+	// NodesAway says that some node has been killed, paused, or cut off from the others or from a member.
+	NodesAway bool
+	// Tolerated is the least doubt under which a needless alarm is only counted. Under less it is a violation.
+	Tolerated Doubt
+	// Needless counts the needless alarms.
+	Needless Alarms
 	// ExcuseTwins says that writers' tokens name no run, as past timeline 99,999. One is then the same on the primary and on its twin.
 	ExcuseTwins bool
 
@@ -73,7 +77,7 @@ type moment struct {
 // New returns a checker for shards that all have one origin limit.
 func New(loop *virtual.Loop, originLimit int) *Checker {
 	return &Checker{
-		loop: loop, originLimit: originLimit, originReads: map[*pgmodel.Shard][]virtual.Time{},
+		Tolerated: Twins, loop: loop, originLimit: originLimit, originReads: map[*pgmodel.Shard][]virtual.Time{},
 		acknowledged: map[*pgmodel.Key][]moment{}, strictlyRead: map[*pgmodel.Key][]moment{},
 	}
 }
@@ -121,8 +125,22 @@ type Read struct {
 	Strict bool
 	// Session is nil for a read without a token.
 	Session *Session
-	Token   []byte
+	// Abandoned says that the session has given up on the read, so the answer neither binds it nor tells it anything.
+	Abandoned bool
+	// Evidence may be nil.
+	Evidence Evidence
 }
+
+// Evidence is what the tokens of a read and of its answer give away. It only ever makes the judge stricter.
+type Evidence interface {
+	// Carries reports whether the read's token still had a part that stands for a version.
+	Carries(*pgmodel.Version) bool
+	// Fits reports whether an alarm can be down to a doubt about a shard, going by the parts that its answer took out of the token.
+	Fits(*pgmodel.Shard, Doubt) bool
+}
+
+// bindsSession reports whether the answer concerns a session.
+func (r Read) bindsSession() bool { return r.Session != nil && !r.Abandoned }
 
 // Found judges an answer with a row. version is nil if the row is none that was ever written.
 func (c *Checker) Found(read Read, version *pgmodel.Version) {
@@ -164,7 +182,7 @@ func (c *Checker) noteSeen(read Read, candidates []*pgmodel.Version) {
 	if slices.ContainsFunc(candidates, func(v *pgmodel.Version) bool { return !v.Follows(seen) }) {
 		return
 	}
-	if read.Session != nil {
+	if read.bindsSession() {
 		read.Session.saw(read, seen, c.loop.Now())
 	}
 	if read.Strict {

@@ -7,7 +7,6 @@ import (
 	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
-	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // fixture is a shard on which one key's first version has just been overwritten.
@@ -38,8 +37,11 @@ func (f *fixture) write() *pgmodel.Version {
 
 func (f *fixture) read() check.Read { return check.Read{Key: f.key, Began: f.loop.Now()} }
 
-func (f *fixture) lose(v *pgmodel.Version) {
-	f.Lost(f.read(), []check.Place{{Shard: v.Record.Shard, Position: v.Record.Position()}})
+// alarm tells a read of a loss, with tokens that fit the shard's history or not.
+func (f *fixture) alarm(fits bool) {
+	read := f.read()
+	read.Evidence = evidence{fits: fits}
+	f.Lost(read, f.store.Shards)
 }
 
 // writeAlone commits while the present replicas are cut off.
@@ -124,15 +126,15 @@ func TestCheckerTellsKeptPromisesFromBrokenOnes(t *testing.T) {
 		}, check.Answers},
 		"a loss on the timeline of twins": {func(f *fixture) {
 			f.promoteTwins()
-			f.Lost(f.read(), []check.Place{{Shard: f.shard, Position: wal.Position{Timeline: 2}}})
+			f.alarm(true)
 		}, ""},
 		"a loss from before the twins": {func(f *fixture) {
 			f.promoteTwins()
-			f.lose(f.current)
+			f.alarm(false)
 		}, check.ReadYourWrites},
 		"another key's row":             {func(f *fixture) { f.Found(f.read(), f.store.Keys[1].Versions[0]) }, check.Answers},
 		"no row for a key that has one": {func(f *fixture) { f.Absent(check.Read{Key: f.store.Keys[1]}) }, check.Answers},
-		"a loss without a failover":     {func(f *fixture) { f.lose(f.current) }, check.ReadYourWrites},
+		"a loss without a failover":     {func(f *fixture) { f.alarm(true) }, check.ReadYourWrites},
 		"origin reads at the limit":     {func(f *fixture) { f.originReads(500 * time.Millisecond) }, ""},
 		"origin reads just over it":     {func(f *fixture) { f.originReads(499 * time.Millisecond) }, check.OriginLimit},
 	} {

@@ -1,19 +1,17 @@
 package check
 
 import (
-	"bytes"
-	"fmt"
 	"slices"
 
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
-	"github.com/freshet/freshet/internal/model/token"
-	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // Session is what one client session has written or read. The zero Session has seen nothing.
 type Session struct {
 	knows []knowledge
+	// reported has the lost versions that the session has been told of, and so is no longer owed.
+	reported []report
 	// told is when the session was last told of a loss.
 	told virtual.Time
 }
@@ -23,22 +21,38 @@ type knowledge struct {
 	version *pgmodel.Version
 	since   virtual.Time
 	wrote   bool
+	// mayShed is when the session first took a node's answer although the version was older than the staleness bound, or zero.
+	// Only such an answer can take the version out of the session's token.
+	mayShed virtual.Time
 }
 
 // Wrote notes a version that the session wrote.
-func (s *Session) Wrote(v *pgmodel.Version, now virtual.Time) { s.learn(knowledge{v, now, true}) }
+func (s *Session) Wrote(v *pgmodel.Version, now virtual.Time) {
+	s.learn(knowledge{version: v, since: now, wrote: true})
+}
 
 // Adopt notes that the session has taken in the token of another.
 func (s *Session) Adopt(other *Session, now virtual.Time) {
 	for _, k := range other.knows {
-		s.learn(knowledge{k.version, now, k.wrote})
+		k.since = now
+		s.learn(k)
 	}
+	s.adoptReports(other)
 }
 
 func (s *Session) saw(read Read, v *pgmodel.Version, now virtual.Time) {
 	// The report of a loss also stands for the reads that were under way.
 	if !v.Record.Lost || read.Began > s.told {
 		s.learn(knowledge{version: v, since: now})
+	}
+}
+
+// Answered notes that the session has taken the token of a node's answer in place of its own.
+func (s *Session) Answered(now virtual.Time) {
+	for i := range s.knows {
+		if k := &s.knows[i]; k.mayShed == 0 && now >= k.version.Record.Flushed()+bound {
+			k.mayShed = now
+		}
 	}
 }
 
@@ -50,7 +64,7 @@ func (s *Session) learn(news knowledge) {
 
 // missed returns a version that the session had seen when a read began, and that v is a step back from.
 func (c *Checker) missed(read Read, v *pgmodel.Version) *pgmodel.Version {
-	if read.Session == nil {
+	if !read.bindsSession() {
 		return nil
 	}
 	// Going on from the last one that v follows makes this one walk down its history, not one for each version.
@@ -71,8 +85,8 @@ func (c *Checker) missed(read Read, v *pgmodel.Version) *pgmodel.Version {
 // mustTell reports whether a session that saw a lost version has to learn of the loss.
 func (c *Checker) mustTell(read Read, lost knowledge) bool {
 	switch r := lost.version.Record; {
-	case r.SeemedSafe && read.Began >= r.Flushed()+bound && (c.NodesForget || r.Outlived(bound)) && !carries(read.Token, lost.version):
-		return false // its token has shed the version, and was allowed to
+	case c.mayHaveShed(read, lost):
+		return false
 	case c.ExcuseTwins && lost.wrote && r.ByTwin():
 		return false
 	case !r.Undone():
@@ -81,66 +95,10 @@ func (c *Checker) mustTell(read Read, lost knowledge) bool {
 	return true
 }
 
-// carries reports whether a token still has a part that stands for a version.
-func carries(text []byte, v *pgmodel.Version) bool {
-	parts, _ := token.Parse(nil, text)
-	key, _ := token.EncodeKey(nil, []byte(v.Key.Name))
-	return slices.ContainsFunc(parts, func(p token.Part) bool {
-		sameLog := p.Shard == v.Record.Shard.Number && p.Incarnation == v.Record.Run && p.Position.Timeline == v.Record.Position().Timeline
-		return sameLog && p.Position.LSN >= v.Record.End && (len(p.Key) == 0 || bytes.Equal(p.Key, key))
-	})
-}
-
-// Place is a position in one shard's log.
-type Place struct {
-	Shard    *pgmodel.Shard
-	Position wal.Position
-	// Run is the one that it was given under, to a writer or else by a node.
-	Run    token.Incarnation
-	Writer bool
-	// Recorded says that the store had recorded it.
-	Recorded bool
-	// Forgotten says that no running node knows the run, nor etcd.
-	Forgotten bool
-	// Watched says that a node saw it give way to the next.
-	Watched bool
-}
-
-func (p Place) String() string {
-	return fmt.Sprintf("%v of run %d (writer %t, recorded %t, forgotten %t, watched %t)", p.Position, p.Run, p.Writer, p.Recorded, p.Forgotten, p.Watched)
-}
-
-// looksDiscarded reports whether a place with no record is in one of the histories of journal/lost-limits.md.
-func (p Place) looksDiscarded() bool {
-	_, noted := p.Shard.Noted(p.Run)
-	switch {
-	case p.Run == 0:
-		return false
-	case !p.Writer && p.Shard.OfBriefSuccessor(p.Run, p.Position.LSN):
-		return true
-	case !noted:
-		return p.Forgotten || !p.Writer && !p.Watched || p.Shard.CommittedInherited(p.Run)
-	}
-	return !p.Watched && p.Shard.RecoveredAfter(p.Run) && !p.Shard.HasRecordPast(p.Run, p.Position.LSN)
-}
-
-// mayBeReported reports whether a place may be called lost. For one that was recorded, nothing but the truth will do.
-func (c *Checker) mayBeReported(p Place) bool {
-	if p.Recorded {
-		return !p.Shard.Remembers(p.Run, p.Position.LSN-1)
-	}
-	return p.Shard.MayHaveLost(p.Position) || !c.NoNeedlessAlarms && p.looksDiscarded()
-}
-
-// Lost judges the answer that the store has lost one of some places that the session held. The session
-// has been told, and is no longer owed what was lost. What survived, it still is.
-func (c *Checker) Lost(read Read, places []Place) {
-	if !slices.ContainsFunc(places, c.mayBeReported) {
-		c.Failf(ReadYourWrites, "a read of %s was told that a write was lost, but none can have been: %v", read.Key.Name, places)
-		return
-	}
-	if s := read.Session; s != nil {
-		wasLost := func(k knowledge) bool { return k.version.Record.Lost || k.version.Record.Regained > read.Began }
-		s.knows, s.told = slices.DeleteFunc(s.knows, wasLost), c.loop.Now()
-	}
+// mayHaveShed reports whether a version may rightly have left the session's token before a read began.
+func (c *Checker) mayHaveShed(read Read, k knowledge) bool {
+	r := k.version.Record
+	lookedSettled := r.SeemedSafe && (c.NodesForget || r.Outlived(bound))
+	answeredSince := k.mayShed != 0 && k.mayShed <= read.Began
+	return lookedSettled && answeredSince && (read.Evidence == nil || !read.Evidence.Carries(k.version))
 }

@@ -130,8 +130,8 @@ func (m *Member) boot() {
 
 // Crash stops the server at once. What it has flushed stays.
 func (m *Member) Crash() {
-	if m.Up() && m == m.shard.Primary {
-		m.shard.endRun(m)
+	if m == m.shard.Primary {
+		m.shard.endRun()
 	}
 	m.loseUnflushed()
 	m.Locks.ReleaseAll()
@@ -151,6 +151,7 @@ func (m *Member) Start() {
 	m.boot()
 	if m.primary {
 		m.shard.Restarts++
+		m.shard.runBegan = m.loop.Now()
 		m.shown, m.replayed = len(m.log), len(m.log)
 		m.resumed = m.tip().End + minRecordBytes/2 // its checkpoint starts after any part of a record
 		first := &Record{interrupts: m.resumed}
@@ -232,7 +233,7 @@ func (m *Member) promote() {
 	if slices.ContainsFunc(s.promoted, next.Equal) {
 		s.twinned = append(s.twinned, next.Timeline)
 	}
-	s.promoted = append(s.promoted, *next)
+	s.promoted, s.runBegan = append(s.promoted, *next), m.loop.Now()
 	m.append(&Record{history: next, interrupts: m.tip().End})
 }
 

@@ -65,11 +65,9 @@ type Shard struct {
 	// twinned has the timelines of promoted histories that are the very same as another. To keepers that is one primary, restored.
 	promoted []wal.History
 	twinned  []wal.Timeline
-	// heirs are the runs that have committed what an earlier one prepared, which no trigger sees.
-	heirs []token.Incarnation
-	// brief are those that ended within a second of the run before, which was at endedAt.
-	brief   []token.Incarnation
-	endedAt virtual.Time
+	// obscureRun is as in HadObscureRun, and runBegan is when a primary was last restarted or promoted.
+	obscureRun bool
+	runBegan   virtual.Time
 	// diverged says that some log, if only part of a record, may not have outlived a promotion.
 	diverged bool
 	// unsafe says that a quorum's word may not cover a promotion. One discarded log that a synchronous replica had, which
@@ -92,71 +90,43 @@ func (s *Shard) MayHaveLostWrites() bool {
 	return len(s.undoings) > 0 || s.Promotions > 0 && s.diverged && (s.Kind != Quorum || s.promotedUnsafely)
 }
 
-// MayHaveLost reports whether the tier may call a position lost: log was lost, or twins share the position's timeline.
-func (s *Shard) MayHaveLost(p wal.Position) bool {
-	return s.MayHaveLostWrites() || slices.Contains(s.twinned, p.Timeline)
-}
+// Restored reports whether log was lost with no new timeline number to tell of it.
+func (s *Shard) Restored() bool { return len(s.undoings) > 0 }
 
-// Noted returns how far the store's notes show a run's log, if they have the run.
-func (s *Shard) Noted(run token.Incarnation) (end wal.LSN, noted bool) {
-	end = wal.Never
-	for _, note := range slices.Backward(s.Primary.notes()) {
-		if token.IncarnationOf(note.Booted) == run {
-			return end, true
-		}
-		end = note.Began
-	}
-	return 0, false
-}
+// Twinned returns the timelines that two promotions have begun at the very same position.
+func (s *Shard) Twinned() []wal.Timeline { return s.twinned }
 
-// RecoveredAfter reports whether a crash or a promotion came between a run's note and the next one.
-func (s *Shard) RecoveredAfter(run token.Incarnation) bool {
+// Interrupted reports whether the shard's first primary has been restarted or replaced.
+func (s *Shard) Interrupted() bool { return s.Restarts > 0 || s.Promotions > 0 }
+
+// HadObscureRun reports whether some run of a primary was easy to miss. It lasted under a second, or it committed
+// what an earlier run had prepared, which leaves no note.
+func (s *Shard) HadObscureRun() bool { return s.obscureRun }
+
+// Vouches reports whether the store's notes show that a run's log is there up to a position, with no help from a node.
+// They do if the run has recorded as much, or if no crash or promotion came between its note and the next.
+func (s *Shard) Vouches(run token.Incarnation, lsn wal.LSN) bool {
 	notes := s.Primary.notes()
 	i := slices.IndexFunc(notes, func(n origin.Note) bool { return token.IncarnationOf(n.Booted) == run })
-	if i < 0 || i+1 == len(notes) {
-		return false
+	if i < 0 || i+1 == len(notes) || notes[i].Reach >= lsn {
+		return i >= 0
 	}
 	next := notes[i+1]
 	between := func(fork wal.Position) bool { return notes[i].Began < fork.LSN && fork.LSN <= next.Began }
-	return next.Recovered || next.Interlude != 0 || slices.ContainsFunc(s.Primary.tip().history.Forks, between)
-}
-
-// LastWrote returns when a run flushed its last record of the primary's log, or zero.
-func (s *Shard) LastWrote(run token.Incarnation) virtual.Time {
-	for _, r := range slices.Backward(s.Primary.log) {
-		if r.Run == run {
-			return r.flushed
-		}
-	}
-	return 0
+	return !next.Recovered && next.Interlude == 0 && !slices.ContainsFunc(s.Primary.tip().history.Forks, between)
 }
 
 // Remembers reports whether the primary's log has what a run wrote up to a position, and that run is among the last that the store keeps notes of.
 func (s *Shard) Remembers(run token.Incarnation, end wal.LSN) bool {
-	_, noted := s.Noted(run)
+	noted := slices.ContainsFunc(s.Primary.notes(), func(n origin.Note) bool { return token.IncarnationOf(n.Booted) == run })
 	return noted && slices.ContainsFunc(s.Primary.log, func(r *Record) bool { return r.End == end && r.Run == run })
 }
 
-// HasRecordPast reports whether the store has recorded that a run got to a position.
-func (s *Shard) HasRecordPast(run token.Incarnation, lsn wal.LSN) bool {
-	return slices.ContainsFunc(s.Primary.notes(), func(n origin.Note) bool { return token.IncarnationOf(n.Booted) == run && n.Reach >= lsn })
-}
-
-// CommittedInherited reports whether a run has committed what an earlier one prepared.
-func (s *Shard) CommittedInherited(run token.Incarnation) bool { return slices.Contains(s.heirs, run) }
-
-// OfBriefSuccessor reports whether a position is past a run's log, in that of a run which came and went within a second.
-func (s *Shard) OfBriefSuccessor(run token.Incarnation, lsn wal.LSN) bool {
-	log := s.Primary.log
-	i := slices.IndexFunc(log, func(r *Record) bool { return r.End >= origin.LastWhole(lsn) })
-	return i >= 0 && slices.Contains(s.brief, log[i].Run) && !slices.ContainsFunc(log[i:], func(r *Record) bool { return r.Run == run })
-}
-
-func (s *Shard) endRun(m *Member) {
-	if s.endedAt != 0 && m.loop.Now()-s.endedAt < time.Second {
-		s.brief = append(s.brief, token.IncarnationOf(m.started))
+// endRun is called just before the primary stops or is replaced.
+func (s *Shard) endRun() {
+	if s.Primary.Up() && s.runBegan != 0 && s.store.loop.Now()-s.runBegan < time.Second {
+		s.obscureRun = true
 	}
-	s.endedAt = m.loop.Now()
 }
 
 // Followed reports whether a replica has log of a history's last timeline.
@@ -254,6 +224,7 @@ func (s *Shard) Promote(m *Member, careful bool) bool {
 			other.upstream = nil
 		}
 	}
+	s.endRun()
 	s.Primary, s.promotedUnsafely = m, s.unsafe
 	s.Promotions++
 	m.promote()

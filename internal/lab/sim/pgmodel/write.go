@@ -70,7 +70,7 @@ func (m *Member) insert(r *Record) {
 	}
 	m.noting = false
 	if p := last.after.interlock.prepared; p != nil && p.run != m.run && r.after.interlock.prepared == nil {
-		m.shard.heirs = append(m.shard.heirs, r.Run)
+		m.shard.obscureRun = true
 	}
 	m.log, m.partial = append(m.log, r), 0
 	m.shown = len(m.log)
