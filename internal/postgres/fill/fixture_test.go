@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
-	"os/user"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -17,8 +15,6 @@ import (
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
-	"github.com/freshet/freshet/internal/lab/sandbox/ports"
-	"github.com/freshet/freshet/internal/lab/sandbox/proc"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -173,59 +169,6 @@ func bySocket(t *testing.T, m *pgshard.Member) string {
 	return url
 }
 
-// startPooler puts PgBouncer before a member, with two sessions taken in turn by transactions.
-func startPooler(t testing.TB, m *pgshard.Member) (url string) {
-	t.Helper()
-	program, err := exec.LookPath("pgbouncer")
-	if err != nil {
-		if program, err = exec.LookPath("/usr/sbin/pgbouncer"); err != nil {
-			t.Skip("pgbouncer is not installed")
-		}
-	}
-	var claims ports.Claims
-	t.Cleanup(claims.Release)
-	addr, err := claims.Free("127.0.0.1")
-	if err != nil {
-		t.Fatal(err)
-	}
-	_, port, _ := strings.Cut(addr, ":")
-	_, memberPort, _ := strings.Cut(m.Addr, ":")
-	dir := t.TempDir()
-	ini := filepath.Join(dir, "pgbouncer.ini")
-	settings := fmt.Sprintf(`[databases]
-postgres = host=127.0.0.1 port=%s user=%s
-[pgbouncer]
-listen_addr = 127.0.0.1
-listen_port = %s
-unix_socket_dir =
-auth_type = any
-pool_mode = transaction
-default_pool_size = 2
-server_round_robin = 1
-`, memberPort, pgshard.TierRole, port)
-	if me, err := user.Current(); err == nil && me.Uid == "0" {
-		settings += "user = nobody\n"
-	}
-	if err := os.WriteFile(ini, []byte(settings), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	pooler, err := proc.Start(exec.Command(program, ini), filepath.Join(dir, "log"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(pooler.Kill)
-	url = pgshard.TierURLAt(addr)
-	for pooler.Alive() {
-		if conn, err := pgconn.Connect(t.Context(), url); err == nil {
-			conn.Close(t.Context())
-			return url
-		}
-		time.Sleep(10 * time.Millisecond)
-	}
-	t.Fatal(pooler.Err())
-	return ""
-}
-
 // onLoop runs a filler's tasks as a node does.
 func onLoop(t testing.TB) func(func(postgres.Task)) {
 	loop, err := reactor.Start()
@@ -234,4 +177,9 @@ func onLoop(t testing.TB) func(func(postgres.Task)) {
 	}
 	t.Cleanup(loop.Close)
 	return func(work func(postgres.Task)) { loop.Run(func(task *reactor.Task) { work(task) }) }
+}
+
+func startPooler(t testing.TB, m *pgshard.Member) (url string) {
+	t.Helper()
+	return shardtest.StartPooler(t, m, pgshard.TierRole)
 }

@@ -1,0 +1,98 @@
+package ticket
+
+import (
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// Note is what a primary's database knows of a run that gave tickets, as freshet.ticket_notes returns it.
+// That leaves out the runs from before a restored dump or a pg_resetwal. A backend's crash gives a run a second note.
+type Note struct {
+	Run Run
+	// The database has the run's log up to Reach. A restored dump has discarded what the run wrote up to Floor.
+	Floor, Reach wal.LSN
+	// Every id below Done had ended within the log that the database has.
+	Done ID
+}
+
+// PageIDs is how many transactions a Page has.
+const PageIDs = 1 << 15
+
+// Page says which of some transactions have committed on a primary, as freshet.ticket_page returns it.
+type Page struct {
+	Number uint64
+	// Run is the primary's. The page says nothing of any other run's database, in which the ids may be those of other transactions.
+	Run Run
+	// Ids from Final on may still commit.
+	Final ID
+	// Committed has a bit for each id, the highest bit first.
+	Committed []byte
+}
+
+// Page returns the number of the page that has the id.
+func (id ID) Page() uint64 { return uint64(id) / PageIDs }
+
+func (p *Page) has(id ID) bool {
+	return p != nil && p.Number == id.Page() && len(p.Committed) == PageIDs/8
+}
+
+func (p *Page) committed(id ID) bool { return p.Committed[id%PageIDs/8]&(0x80>>(id%8)) != 0 }
+
+// Verdict says whether a database has a ticket's commit.
+type Verdict uint8
+
+// The verdicts. Lost and Unfinished call for an alarm only if the notes and the page are newer than the read.
+// Otherwise the read waits for newer ones, since the ticket may be of a later run, or have committed since.
+const (
+	// Lost says that the database lacks the commit.
+	Lost Verdict = iota
+	// Unfinished says that it lacks the commit so far. The transaction is prepared, and a restore may have undone its commit.
+	Unfinished
+	// NeedsPage says that the verdict takes the page of the ticket's id.
+	NeedsPage
+	// Kept says that the database has all that the transaction committed.
+	Kept
+)
+
+func (v Verdict) String() string { return [...]string{"lost", "unfinished", "needs a page", "kept"}[v] }
+
+// Judge gives the verdict on a part of another run than the primary's. The notes and the page must be of that
+// one run of the primary, and the page may be nil.
+//
+// A part that is lost may have replaced others whose commits survive. So the session must go on with the primary's present position in its place.
+func Judge(p *Part, notes []Note, page *Page) Verdict {
+	hasMark, done := flaw.On(flaw.StatusAlone), false
+	for _, n := range notes {
+		if n.Run == p.Run && n.Floor < p.Mark && p.Mark <= n.Reach {
+			hasMark, done = true, done || p.ID < n.Done
+		}
+	}
+	switch {
+	case !hasMark:
+		return Lost // The id may since have gone to another transaction.
+	case flaw.On(flaw.ReachAlone), done && !flaw.On(flaw.NoDone):
+		return Kept
+	case !page.has(p.ID):
+		return NeedsPage
+	case page.committed(p.ID):
+		return Kept
+	case p.ID < page.Final, flaw.On(flaw.FinalPage):
+		return Lost
+	case flaw.On(flaw.UnfinishedKept):
+		return Kept
+	}
+	return Unfinished
+}
+
+// ProofSince returns how new a proof must be to answer a read whose part is Kept and not yet met. pageRead is when
+// the page of its verdict came back, or zero. A proof that is only newer than the read will not do:
+//
+//  1. A prepared transaction's commit is acknowledged, and a failover undoes it.
+//  2. The read arrives, and a proof follows.
+//  3. The coordinator commits the transaction again, and a page shows that.
+func ProofSince[Time ~int64](arrived, pageRead Time) Time {
+	if flaw.On(flaw.ProofBeforePage) {
+		return arrived
+	}
+	return max(arrived, pageRead)
+}
