@@ -67,6 +67,7 @@ type Member struct {
 	reconnecting, restarted bool
 
 	streams []*Stream
+	ids     transactionIDs
 
 	// noting says that the next record brings the note of its run.
 	noting bool

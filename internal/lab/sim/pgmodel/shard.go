@@ -49,6 +49,8 @@ type Shard struct {
 	Restarts int
 	// Huge makes some transactions so large that they name their keys by a filter.
 	Huge bool
+	// SlowWriters is how many tickets at a time may stall between reading a position and storing it.
+	SlowWriters int
 	// ListedAlone is while some node may know of only one member.
 	ListedAlone Spell
 	// Unheard is a reinstated primary that some keeper has not heard from since then.

@@ -15,6 +15,7 @@ import (
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/ticket"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -139,6 +140,9 @@ type Record struct {
 	notes    []origin.Note
 	// guardedFrom is as in origin.Note.
 	guardedFrom wal.LSN
+	// tickets is as of the record's end, and commits is the transaction with a ticket that it commits, or zero.
+	tickets *ticketLog
+	commits ticket.ID
 	// Run is the one that wrote it.
 	Run token.Incarnation
 }

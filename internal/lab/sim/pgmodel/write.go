@@ -56,6 +56,7 @@ func (m *Member) insert(r *Record) {
 		r.XID = last.nextXID
 	}
 	r.open = slices.DeleteFunc(slices.Clone(last.open), func(t *Transaction) bool { return t == r.ends || t.member != m || t.run != m.run })
+	r.tickets = cmp.Or(r.tickets, last.tickets)
 	if r.history == nil {
 		r.history = last.history
 	}

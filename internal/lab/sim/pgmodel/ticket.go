@@ -1,0 +1,259 @@
+package pgmodel
+
+import (
+	"slices"
+	"time"
+
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/ticket"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// Transactions that take tickets have ids of their own in this model. Unlike a Record's XID, such an id is given
+// out before any record bears it, and many records bear none. So a primary that lacks the record gives the id out again.
+
+// firstID lies just before the end of a page of statuses.
+const firstID = ticket.PageIDs - 40
+
+// ticketLog is what a log says of those transactions. It is immutable.
+type ticketLog struct {
+	// nextID is past every id that a record bears, and ended past every one that a record ends.
+	nextID, ended ticket.ID
+	// open has the ids below nextID that have not ended.
+	open     []ticket.ID
+	prepared []*Ticketed
+	notes    []ticketNote
+	// The statuses of ids below forgotten have been truncated.
+	forgotten ticket.ID
+}
+
+type ticketNote struct {
+	run          ticket.Run
+	reach, spare wal.LSN
+	done         ticket.ID
+}
+
+// ticketLog returns a copy that the caller may change.
+func (r *Record) ticketLog() *ticketLog {
+	if r.tickets == nil {
+		return &ticketLog{nextID: firstID, ended: firstID}
+	}
+	log := *r.tickets
+	log.open, log.prepared, log.notes = slices.Clone(log.open), slices.Clone(log.prepared), slices.Clone(log.notes)
+	return &log
+}
+
+// transactionIDs is a primary's memory of them, which lasts for one run.
+type transactionIDs struct {
+	run     int
+	next    ticket.ID
+	running []ticket.ID
+	// stalled counts the slow writers.
+	stalled int
+}
+
+// transactions returns a primary's ids. Of an earlier run's, only the prepared ones are still running.
+func (m *Member) transactions() *transactionIDs {
+	if m.ids.run != m.run {
+		log := m.tip().ticketLog()
+		m.ids = transactionIDs{run: m.run, next: log.nextID}
+		for _, t := range log.prepared {
+			m.ids.running = append(m.ids.running, t.id)
+		}
+	}
+	return &m.ids
+}
+
+func (ids *transactionIDs) end(id ticket.ID) {
+	ids.running = slices.DeleteFunc(ids.running, func(running ticket.ID) bool { return running == id })
+}
+
+// bearing returns the log's state after one more record, which bears an id.
+func (m *Member) bearing(id ticket.ID) *ticketLog {
+	log, running := m.tip().ticketLog(), m.transactions().running
+	for ; log.nextID <= id; log.nextID++ {
+		log.open = append(log.open, log.nextID)
+	}
+	log.open = slices.DeleteFunc(log.open, func(open ticket.ID) bool { return !slices.Contains(running, open) })
+	return log
+}
+
+// ending returns the log's state after a record that commits or aborts a transaction.
+func (m *Member) ending(t *Ticketed) *ticketLog {
+	log := m.bearing(t.id)
+	log.open = slices.DeleteFunc(log.open, func(open ticket.ID) bool { return open == t.id })
+	log.prepared = slices.DeleteFunc(log.prepared, func(prepared *Ticketed) bool { return prepared == t })
+	log.ended = max(log.ended, t.id+1)
+	return log
+}
+
+// logLazily adds a record that nobody flushes, unless another session happens to.
+func (m *Member) logLazily(log *ticketLog) {
+	m.insert(&Record{tickets: log})
+	if m.loop.Chance(0.5) {
+		m.flush()
+	} else {
+		m.later(200*time.Millisecond, m.flush)
+	}
+}
+
+// Ticketed is a transaction that takes a ticket. It ends with its server's run, unless it is prepared.
+type Ticketed struct {
+	member *Member
+	run    int
+	id     ticket.ID
+	// keys are those that it has written, once it has been committed.
+	keys []*Key
+}
+
+// BeginTicketed takes an id and logs nothing. It returns nil if it cannot.
+func (m *Member) BeginTicketed() *Ticketed {
+	if !m.passes() {
+		return nil
+	}
+	ids := m.transactions()
+	t := &Ticketed{member: m, run: m.run, id: ids.next}
+	ids.next, ids.running = ids.next+1, append(ids.running, t.id)
+	return t
+}
+
+// Then goes on with the transaction after a while, unless its server has stopped.
+func (t *Ticketed) Then(d time.Duration, step func()) {
+	if t.member.run == t.run {
+		t.member.later(d, step)
+	}
+}
+
+// Ticket does what freshet.ticket does in a savepoint that has not written, where only its message bears an id.
+func (t *Ticketed) Ticket(done func(ticket.Part)) {
+	m := t.member
+	if !flaw.On(flaw.NoMessage) {
+		m.logLazily(m.bearing(t.id))
+	}
+	part := ticket.Part{
+		Kind: ticket.Pending, Shard: m.shard.Number, Epoch: m.visible(nil).ownership.Epoch, Timeline: m.timeline(),
+		Run: m.TicketRun(), Mark: m.tip().End, ID: t.id,
+	}
+	if first := !slices.ContainsFunc(m.tip().ticketLog().notes, m.owns); first || m.loop.Chance(0.1) {
+		xmin := m.primarysSnapshot().Xmin
+		m.storeInNote(func(n *ticketNote) { n.done = xmin })
+	}
+	t.storeReach(16, func() { done(part) })
+}
+
+// TicketRun names the member's run.
+func (m *Member) TicketRun() ticket.Run { return ticket.RunOf(m.started) }
+
+func (m *Member) owns(n ticketNote) bool { return n.run == m.TicketRun() }
+
+func (m *Member) storeInNote(store func(*ticketNote)) {
+	log := m.tip().ticketLog()
+	if !slices.ContainsFunc(log.notes, m.owns) {
+		log.notes = append(log.notes, ticketNote{run: m.TicketRun()})
+	}
+	store(&log.notes[len(log.notes)-1])
+	m.logLazily(log)
+}
+
+// storeReach stores the log's end as the reach and then as the spare. It does so again if other log came between.
+func (t *Ticketed) storeReach(attempts int, done func()) {
+	m, ids := t.member, t.member.transactions()
+	slow, records := ids.stalled < m.shard.SlowWriters && m.loop.Chance(0.2), len(m.log)
+	store := func(field func(*ticketNote) *wal.LSN, then func()) {
+		position := m.tip().End
+		if flaw.On(flaw.ReachAhead) {
+			position += 32 * minRecordBytes
+		}
+		finish := func() {
+			m.storeInNote(func(n *ticketNote) { *field(n) = position })
+			then()
+		}
+		if slow {
+			t.Then(m.loop.Between(0, 20*time.Millisecond), finish)
+		} else {
+			finish()
+		}
+	}
+	end := func() {
+		if slow {
+			ids.stalled--
+		}
+		if alone := len(m.log) <= records+2; alone || attempts == 0 || flaw.On(flaw.StoreOnce) {
+			done()
+		} else {
+			t.storeReach(attempts-1, done)
+		}
+	}
+	if slow {
+		ids.stalled++
+	}
+	store(func(n *ticketNote) *wal.LSN { return &n.reach }, func() {
+		if flaw.On(flaw.StoreOnce) {
+			end()
+		} else {
+			store(func(n *ticketNote) *wal.LSN { return &n.spare }, end)
+		}
+	})
+}
+
+// Abort rolls the transaction back.
+func (t *Ticketed) Abort() {
+	t.member.logLazily(t.member.ending(t))
+	t.member.transactions().end(t.id)
+}
+
+// Commit writes those of the keys that it can, which may be none. done is called if the commit is acknowledged.
+func (t *Ticketed) Commit(keys []*Key, done func(*Record)) { t.commitOn(t.member, keys, done) }
+
+func (t *Ticketed) commitOn(m *Member, keys []*Key, done func(*Record)) {
+	r := m.change(keys, nil, m.tip().after)
+	r.tickets, r.commits, t.keys = m.ending(t), t.id, []*Key{}
+	for _, v := range r.Versions {
+		t.keys = append(t.keys, v.Key)
+	}
+	m.commit(r, func(Receipt) {
+		m.transactions().end(t.id)
+		done(r)
+	})
+}
+
+// Prepare makes the transaction outlive its run.
+func (t *Ticketed) Prepare() {
+	log := t.member.bearing(t.id)
+	log.prepared = append(log.prepared, t)
+	t.member.append(&Record{tickets: log})
+}
+
+// PreparedTicketed returns the transactions that a primary could commit.
+func (m *Member) PreparedTicketed() []*Ticketed {
+	if !m.writable() {
+		return nil
+	}
+	return m.tip().ticketLog().prepared
+}
+
+// CommitPrepared is Commit on whichever server is the primary by now, if that has the transaction prepared and can.
+// A commit that was lost can so be repeated, and then writes the same keys.
+func (t *Ticketed) CommitPrepared(keys []*Key, done func(*Record)) {
+	m := t.member.shard.Primary
+	if t.keys != nil {
+		keys = t.keys
+	}
+	if slices.Contains(m.PreparedTicketed(), t) && !slices.ContainsFunc(keys, m.blocked) {
+		m.transactions() // A new run takes the transaction over before the log ends it.
+		t.commitOn(m, keys, done)
+	}
+}
+
+// ForgetStatuses truncates the commit log as far as no ticket needs it.
+func (m *Member) ForgetStatuses() {
+	log := m.tip().ticketLog()
+	if !m.writable() || len(log.notes) == 0 {
+		return
+	}
+	log.forgotten = log.notes[0].done
+	for _, n := range log.notes {
+		log.forgotten = min(log.forgotten, n.done)
+	}
+	m.append(&Record{tickets: log})
+}
