@@ -104,6 +104,7 @@ type connection struct {
 	syncStandbys []string
 	syncRule     origin.SyncRule
 	synchrony    synchrony
+	pulse        pulse
 	standbys     standbys
 	showing      showing
 

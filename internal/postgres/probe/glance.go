@@ -75,6 +75,7 @@ func (s *connection) glance(ctx context.Context, question origin.Question, due b
 		return false, err
 	}
 	s.takeLocks(r)
+	s.pulse.take(r)
 	sample, before := last.sample, r.movedPositions(last.before)
 	if s.primary {
 		r.snapshot(&sample)
@@ -126,7 +127,7 @@ func (s *connection) glanceScript(question origin.Question, withSenders, withCon
 	if s.primary {
 		positions, snapshot = "EXECUTE freshet_primary;", "EXECUTE freshet_snapshot;"
 	}
-	sql := s.lockSQL(question.Locks) + positions + snapshot
+	sql := s.lockSQL(question.Locks) + s.pulseSQL(false) + positions + snapshot
 	if s.looksForDDL(question) {
 		sql += catalog.ExecuteAltering + ";"
 	}

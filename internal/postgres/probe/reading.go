@@ -35,10 +35,12 @@ func (s *connection) readAll(ctx context.Context, question origin.Question) (ori
 	}
 
 	s.takeLocks(r)
+	vouched := s.pulse.take(r)
 	inForce := withStandbys && s.synchrony.wantsEvidence() && r.row(1)[0] == "t"
 	before := r.positions()
 	s.synchrony.saw(before)
-	s.synchrony.proved = s.synchrony.proved || inForce
+	s.pulse.first = cmp.Or(s.pulse.first, before.loaded)
+	s.synchrony.proved = s.synchrony.proved || inForce || (vouched && before.loaded == s.pulse.first)
 	sample := origin.Sample{Primary: before.primary, Started: s.started, Booted: s.booted, Database: s.database, Segment: s.segment}
 	if s.primary && before.primary {
 		r.snapshot(&sample)
@@ -196,7 +198,7 @@ func (s *connection) asksReceiverName() bool { return !s.primary && s.standbys.n
 // script lists the queries of one probe. The catalog's statement begins a query, and so a
 // transaction, which is when the server brings its own caches of the catalog up to date.
 func (s *connection) script(question origin.Question, withStandbys, withRest bool) []string {
-	first, second := s.lockSQL(question.Locks), "EXECUTE freshet_positions"
+	first, second := s.lockSQL(question.Locks)+s.pulseSQL(true), "EXECUTE freshet_positions"
 	if withStandbys && s.synchrony.wantsEvidence() {
 		first += evidenceSQL(s.standbys.seesCommits)
 	}
