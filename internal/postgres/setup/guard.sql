@@ -8,15 +8,17 @@ BEGIN
 END
 $$;
 
--- A pattern for a SELECT of the token that ends a query.
+-- A pattern for a SELECT of the token, and the blanks after it.
 CREATE OR REPLACE FUNCTION freshet.a_last_call() RETURNS text LANGUAGE sql IMMUTABLE
   RETURN $re$select\s+ (?:\*\s*from\s+)? freshet\s*\.\s*token\s*
     \( (?:[^();] | \( (?:[^();] | \( [^();]* \))* \))* \)
-    (?:\s*::\s*text)? (?:\s*(?:as\s+)?\w+)? [\s;]*$ $re$;
+    (?:\s*::\s*text)? (?:\s*(?:as\s+)?\w+)? [\s;]* $re$;
 
 -- Whether the client's whole query is a SELECT of the token, perhaps after a COMMIT. Nothing in it then runs after the call.
+-- To strip a long query is slow, so the first test turns away one that begins in any other way.
 CREATE OR REPLACE FUNCTION freshet.called_alone() RETURNS boolean LANGUAGE sql STABLE
-  RETURN freshet.bare_query() ~ ($re$(?x) ^[\s;]* (?:commit\s*;[\s;]*)? $re$ || freshet.a_last_call());
+  RETURN lower(current_query() COLLATE "C") ~ ($re$^(?:[\s;*"]|commit|select|from|$re$ || freshet.a_comment() || ')*freshet')
+    AND freshet.bare_query() ~ ($re$(?x) ^[\s;]* (?:commit\s*;[\s;]*)? $re$ || freshet.a_last_call() || '$');
 
 -- The same with no regular expression, for a query whose only closing bracket is at its end. It is false of any other.
 CREATE OR REPLACE FUNCTION freshet.called_plainly() RETURNS boolean LANGUAGE sql STABLE
@@ -26,9 +28,11 @@ CREATE OR REPLACE FUNCTION freshet.called_plainly() RETURNS boolean LANGUAGE sql
 CREATE OR REPLACE FUNCTION freshet.a_commit_and_call() RETURNS text LANGUAGE sql IMMUTABLE
   RETURN $re$(?x) (?:^|;)\s* (?:commit|end) (?:\s+(?:work|transaction))? \s*;[\s;]* $re$ || freshet.a_last_call();
 
--- Whether the client's query ends with a COMMIT and a SELECT of the token. This call may yet be an earlier one. Most need no stripping.
+-- Whether the client's query ends with a COMMIT and a SELECT of the token. This call may yet be an earlier one.
+-- Most need no stripping, since tracers put their comments first or last.
 CREATE OR REPLACE FUNCTION freshet.called_last() RETURNS boolean LANGUAGE sql STABLE
-  RETURN lower(current_query() COLLATE "C") ~ freshet.a_commit_and_call() OR freshet.bare_query() ~ freshet.a_commit_and_call();
+  RETURN lower(current_query() COLLATE "C") ~ (freshet.a_commit_and_call() || $re$(?: /\* [^*]* \*/ [\s;]* )* $ $re$)
+    OR freshet.bare_query() ~ (freshet.a_commit_and_call() || '$');
 
 -- Raises an error if this transaction has written, or is about to. A statement locks its tables before it runs,
 -- but gets a transaction id only with its first row, which for a data-modifying WITH may come last.

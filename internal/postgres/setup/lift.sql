@@ -13,17 +13,26 @@ CREATE OR REPLACE FUNCTION freshet.a_name() RETURNS text LANGUAGE sql STABLE
 CREATE OR REPLACE FUNCTION freshet.an_alteration() RETURNS text LANGUAGE sql STABLE
   RETURN format($re$\malter\s+table\s+(?:if\s+exists\s+)?(?:only[\s(]+)?%s([^;]*)$re$, freshet.a_name());
 
--- A query without its strings, and without its comments if those are nested at most three deep.
+-- A pattern for a comment that is nested at most three deep. A lookahead would be many times slower.
+CREATE OR REPLACE FUNCTION freshet.a_comment() RETURNS text
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  block CONSTANT text := $re$/+\*(?:[^*/]|\*+[^*/]|/+[^*/]%s)*\*+/$re$;
+BEGIN
+  RETURN $re$--[^\n\r]*|$re$ || format(block, '|' || format(block, '|' || format(block, '')));
+END
+$$;
+
+-- A query without its strings and comments.
 CREATE OR REPLACE FUNCTION freshet.without_asides(query text) RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
 DECLARE
-  a_comment CONSTANT text := '/+\*(?:[^*/]|\*+[^*/]|/+[^*/]%s)*\*+/'; -- A lookahead would be many times slower.
-  skipped   text := concat_ws('|', '--[^\n\r]*', format(a_comment, '|' || format(a_comment, '|' || format(a_comment, ''))),
-    $re$\m[eE]'(?:[^'\\]|\\.|'')*'|'[^']*'$re$);
+  skipped text := concat_ws('|', freshet.a_comment(), $re$\m[eE]'(?:[^'\\]|\\.|'')*'|'[^']*'$re$);
 BEGIN
   IF strpos(query, '$') > 0 THEN
     SELECT concat_ws('|', skipped, string_agg(format(CASE tag WHEN '' THEN '[$][$](?:[$]?[^$])*[$][$]' ELSE '[$]%1$s[$](?:[^$]|[$](?!%1$s[$]))*[$]%1$s[$]' END, tag), '|')) INTO skipped
-    FROM (SELECT quote[1] FROM regexp_matches(query, '[$]((?:[A-Za-z_]\w{0,62})?)[$]', 'g') quote GROUP BY 1 ORDER BY count(*) DESC LIMIT 50) AS used(tag);
+    FROM (SELECT btrim(quote[1], '$') FROM regexp_matches(query, '[$](?:[A-Za-z_]\w*)?[$]', 'g') quote WHERE length(quote[1]) <= 65
+      GROUP BY 1 ORDER BY count(*) DESC LIMIT 50) AS used(tag);
   END IF;
   RETURN regexp_replace(query, '((?:"[^"]*")+)|' || skipped, ' \1 ', 'g');
 END
