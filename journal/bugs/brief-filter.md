@@ -83,7 +83,7 @@ To call both late would empty the table at each new partition of a job that uses
 
 **A commit that cannot lock the publication leaves its partition unlisted,** and a filter could then hide writes. That looks like no filter at all.
 To refuse the table would stop it whenever it gains a partition beside a long migration. It now counts as having an old writer until the listing, so its reads go to the database within the origin limit.
-If the long migration rolls back, that lasts until the next one on a partitioned table, or `freshet.publish()`, which `doctor` advises.
+[Few migrations](left-unlisted.md) hold that lock. If one rolls back, that lasts until the next one on a partitioned table, or `freshet.publish()`, which `doctor` advises.
 
 ## Test
 `TestABriefRowFilterHidesNoWriteFromASetUpWithoutTheEventTrigger` and `TestABriefRowFilterHidesNoWriteOnceTheEventTriggerIsTurnedOff` fail without their fixes, as does `TestARowFilterHidesNoWriteOfATransactionThatOutlastsTheDisabling`.

@@ -83,7 +83,7 @@ BEGIN
     PERFORM freshet.vet_unbuilt_index(NEW.ctid);
     RETURN NULL;
   ELSIF NEW.relation = 0 THEN
-    PERFORM freshet.finish_listing(NEW.ctid);
+    PERFORM freshet.do_listing_chore(NEW.ctid, NEW.tries > 0);
     RETURN NULL;
   END IF;
   DELETE FROM freshet.chores WHERE relation = NEW.relation RETURNING tries INTO tried;

@@ -131,6 +131,44 @@ EXCEPTION WHEN lock_not_available OR deadlock_detected OR undefined_object THEN
 END
 $$;
 
+-- Commits list their partitions in turn. Of two at once, neither would see the other's, and one could not lock the publication.
+-- This polls, so that it makes no deadlock, and gives up on a transaction that stays open after its turn, such as a prepared one.
+CREATE OR REPLACE FUNCTION freshet.await_turn_to_list() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  deadline CONSTANT timestamptz := clock_timestamp() + interval '10 s';
+BEGIN
+  LOOP
+    BEGIN
+      LOCK freshet.chores IN SHARE UPDATE EXCLUSIVE MODE NOWAIT;
+      RETURN;
+    EXCEPTION WHEN lock_not_available THEN
+      EXIT WHEN clock_timestamp() > deadline OR EXISTS (
+        SELECT FROM pg_locks WHERE relation = 'freshet.chores'::regclass AND mode = 'ShareUpdateExclusiveLock' AND pid IS NULL);
+    END;
+    PERFORM pg_sleep(0.01);
+  END LOOP;
+END
+$$;
+
+-- SET CONSTRAINTS IMMEDIATE runs the chore long before the commit, and the migration would keep the publication's lock from then on.
+-- So the first chore only adds a second. At a commit, that goes to the back of the queue. Otherwise it runs at once, and starts over.
+CREATE OR REPLACE FUNCTION freshet.do_listing_chore(chore tid, second boolean) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT second THEN
+    PERFORM freshet.drop_chore(chore);
+    SET LOCAL freshet.listing_due = adding;
+    INSERT INTO freshet.chores (relation, tries) VALUES (0, 1);
+    SET LOCAL freshet.listing_due = on;
+  ELSIF current_setting('freshet.listing_due') = 'adding' THEN
+    PERFORM freshet.drop_chore(chore), freshet.postpone_listing();
+  ELSE
+    PERFORM freshet.finish_listing(chore);
+  END IF;
+END
+$$;
+
 -- A commit has its tables locked, so it may not wait for a long migration that has the publication's lock, or a partition's.
 -- It leaves such partitions to that one's commit.
 CREATE OR REPLACE FUNCTION freshet.finish_listing(chore tid) RETURNS void
@@ -139,7 +177,7 @@ DECLARE
   begun tid := freshet.begin_mending();
 BEGIN
   SET LOCAL freshet.listing_due = off;
-  PERFORM freshet.drop_chore(chore);
+  PERFORM freshet.drop_chore(chore), freshet.await_turn_to_list();
   IF freshet.try_to_lock_listing() THEN
     PERFORM freshet.list_partitions(NULL, true, false);
   ELSE
