@@ -20,6 +20,8 @@ Notes count only while a sequence of constant value is untouched, each is whole 
 
 The set-up also mends values in Freshet's tables that are out of range, or that its other tables contradict, and then notes a restore.
 
+A second tester (a model) narrowed every sequence, as by `AS integer RESTART` or `MINVALUE 1000`. Writes then failed on a value out of bounds, and so did the set-up. It now widens such a sequence, and makes an unlogged one logged.
+
 ## What it cannot tell
 One value that is changed to another which could be true, such as a bucket's owner, or a reach that stays within the log. A shard that has had a move and loses its list of buckets needs that from a backup, or `freshet.seize`.
 
@@ -27,4 +29,4 @@ One value that is changed to another which could be true, such as a bucket's own
 Each new note, and each load of the notes by a keeper, reads the ring once more.
 
 ## Test
-`TestNotesThatWereAlteredVouchForNoEarlierToken`, `TestASetUpMendsRecordsThatMakeNoSense` and `TestAMarginOnEverySequenceStopsNoReadAndHidesNoLoss` failed before. `TestNoValueOfASequenceStopsTheShard` tries each sequence by itself.
+`TestNotesThatWereAlteredVouchForNoEarlierToken`, `TestASetUpMendsRecordsThatMakeNoSense`, `TestASetUpMendsSequencesThatCannotHoldTheirValues` and `TestAMarginOnEverySequenceStopsNoReadAndHidesNoLoss` failed before. `TestNoValueOfASequenceStopsTheShard` tries each sequence by itself.

@@ -107,3 +107,21 @@ func TestASetUpMendsRecordsThatMakeNoSense(t *testing.T) {
 		restored = now
 	}
 }
+
+func TestASetUpMendsSequencesThatCannotHoldTheirValues(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{})
+	for _, change := range []string{"AS integer RESTART", "MINVALUE 1000 START 1000 RESTART", "MINVALUE 1 START 1 RESTART", "MAXVALUE 9999 RESTART CYCLE", "SET UNLOGGED"} {
+		shard.Exec(pgtest.Value[string](t, shard.Primary(), `SELECT string_agg(format('ALTER SEQUENCE %s %s', oid::regclass, $1::text), ';')
+			FROM pg_class WHERE relnamespace = 'freshet'::regnamespace AND relkind = 'S'`, change))
+		if err := shard.Primary().Exec(t.Context(), setup.SQL(shard.Spec, 0, pgshard.TierRole)); err != nil {
+			t.Fatalf("after %s: %v", change, err)
+		}
+		shard.Primary().Kill()
+		shardtest.Must(t, shard.Primary().Start(t.Context()))
+		if pgtest.Value[bool](t, shard.Primary(), "SELECT freshet.dormant()") {
+			t.Fatalf("after %s, a crash turns the interlock off", change)
+		}
+		expectServable(t, shard, change)
+	}
+}

@@ -1,6 +1,19 @@
 -- A job that raises or resets every sequence also reaches the notes of runs.sql, which could then vouch for a lost write.
 -- So notes count only while they make sense. Otherwise they are void, as if they had come by a dump, and earlier tokens get LOST.
 
+-- Such a job may also narrow a sequence, so that it cannot take its next value, or make it unlogged.
+DO $$
+DECLARE
+  never_zero CONSTANT name[] := '{admitted, guarded_from, held_since, in_place_since, noted, notes_made, untouched}';
+  altered    regclass;
+BEGIN
+  FOR altered IN SELECT c.oid FROM pg_class c JOIN pg_sequence ON seqrelid = c.oid WHERE relnamespace = 'freshet'::regnamespace
+      AND (seqmin > (relname = ANY (never_zero))::integer OR seqmax < 9223372036854775807 OR relpersistence <> 'p') LOOP
+    EXECUTE format('ALTER SEQUENCE %1$s AS bigint MINVALUE 0 MAXVALUE 9223372036854775807 START 1; ALTER SEQUENCE %1$s SET LOGGED', altered);
+  END LOOP;
+END
+$$;
+
 -- It keeps one value, so it shows any such job.
 DO $$
 BEGIN
