@@ -148,7 +148,7 @@ func TestAtZeroAnOldSetUpIsNamedAndAMissingOneStopsNoQuery(t *testing.T) {
 	a := withNoNode(t, solo)
 	s := a.shards[0]
 	sessions := a.sessions(s, 1)
-	s.exec("DROP FUNCTION freshet.history") // Release 0.4 had none.
+	s.exec("SET LOCAL freshet.mending = on; DROP FUNCTION freshet.history") // Release 0.4 had none.
 	_, _, err := a.read(s, "")
 	check(t, complain(errors.Is(err, freshet.ErrRefused) && strings.Contains(err.Error(), "run the SQL of this release's freshet setup"), "got %v", err))
 	s.exec("SET session_replication_role = replica; DROP SCHEMA freshet CASCADE")

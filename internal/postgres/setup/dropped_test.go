@@ -27,3 +27,20 @@ func TestARestoreAndARemovalMayDropFreshetsRelations(t *testing.T) {
 	pgtest.Exec(t, m, "DROP SCHEMA freshet CASCADE; DROP PUBLICATION freshet")
 	expect(t, m, "SELECT count(*) FROM pg_event_trigger", "0")
 }
+
+func TestAToolThatDropsFreshetsFunctionsIsRefused(t *testing.T) {
+	t.Parallel()
+	m := start(t, specOf(2), 0)
+	// Some fail for what depends on them, and those that the refusal itself calls are found missing.
+	drops := pgtest.Value[[]string](t, m, `SELECT array_agg(format('DROP ROUTINE IF EXISTS %s', oid::regprocedure))
+		FROM pg_proc WHERE pronamespace = 'freshet'::regnamespace`)
+	conn := pgtest.Connect(t, m.DSN)
+	for _, drop := range drops {
+		if _, err := conn.Exec(t.Context(), drop); err == nil {
+			t.Fatalf("%s passes", drop)
+		}
+	}
+	expectError(t, m, "DROP FUNCTION freshet.token", "ignore schema freshet")
+	expectError(t, m, "DROP FUNCTION freshet.interlock CASCADE", "ignore schema freshet")
+	expectError(t, m, "DROP PROCEDURE freshet.drop_triggers", "ignore schema freshet")
+}

@@ -110,7 +110,7 @@ DECLARE
   dropped text;
 BEGIN
   SELECT object_identity INTO dropped FROM pg_event_trigger_dropped_objects()
-  WHERE original AND schema_name = 'freshet' AND object_type IN ('table', 'table column', 'table constraint', 'sequence', 'view', 'materialized view')
+  WHERE original AND schema_name = 'freshet' AND object_type IN ('table', 'table column', 'table constraint', 'sequence', 'view', 'materialized view', 'function', 'procedure')
     AND NOT address_names[2] ^@ 'as_owner_'; -- see freshet.evaluate_as_owner
   IF FOUND AND NOT freshet.runs_a_dump() AND NOT freshet.mending() THEN
     RAISE '% is Freshet''s, and its reads and tokens need it; make the tool that drops it ignore schema freshet, '
@@ -130,7 +130,7 @@ DECLARE
   changed oid[];
   part    text;
 BEGIN
-  IF TG_TAG IN ('DROP TABLE', 'DROP SEQUENCE', 'DROP VIEW', 'DROP MATERIALIZED VIEW', 'ALTER TABLE')
+  IF TG_TAG IN ('DROP TABLE', 'DROP SEQUENCE', 'DROP VIEW', 'DROP MATERIALIZED VIEW', 'DROP FUNCTION', 'DROP PROCEDURE', 'DROP ROUTINE', 'ALTER TABLE')
       AND EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE schema_name = 'freshet') THEN
     PERFORM freshet.keep_own_relations();
   END IF;
