@@ -151,7 +151,9 @@ func TestAStreamTakesUpAPublicationThatIsNewerThanItself(t *testing.T) {
 	c.follows("trips:1", tripRow(1, 1))
 	c.warm("trips:1")
 	s.exec(writeBehindFilter)
-	c.follows("trips:1", tripRow(1, 2))
+	// Repeated reads would not do: a spot check would remove the stale entry before they gave up.
+	token := pgtest.Value[string](t, s.Primary(), "SELECT freshet.token('trips:1')")
+	c.reads(c.resume(token).Get, "trips:1", tripRow(1, 2))
 }
 
 func TestABriefRowFilterHidesNoWriteFromASetUpWithoutTheEventTrigger(t *testing.T) {
