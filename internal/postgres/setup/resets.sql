@@ -9,7 +9,6 @@ CREATE OR REPLACE FUNCTION freshet.recovery_id(reset timestamptz) RETURNS bigint
 
 -- The position at which a file of the log begins, and whether it begins so. It has no row if the file has no record. The header has 40 bytes.
 -- The file's name would not do: a checkpoint renames an old file for later use, and its contents last until the log gets there.
-DROP FUNCTION IF EXISTS freshet.begins_anew;
 CREATE OR REPLACE FUNCTION freshet.log_file_head(file text) RETURNS TABLE (start numeric, anew boolean)
 LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
   SELECT (SELECT sum(get_byte(head, 8 + n) * 256::numeric ^ n) FROM generate_series(0, 7) n),
