@@ -26,6 +26,7 @@ The two builds ran in turn, three times each, on 32 idle cores. No answer was wr
 Nodes that stop cleanly remove their keys, so they gain nothing.
 
 A node that does not come back still costs the others its key's remaining time, since silence proves nothing.
+A node whose file names another store [waits for the keys too](bugs/hasty-store.md).
 
 ## Hearing many shards
 `findBreaches` runs for each shard that a node first hears. For every shard it made the catalog's digest again, and searched all shards and all buckets.

@@ -158,12 +158,21 @@ func (r *records) checkStore(cfg *config.Node, othersRun bool) error {
 		"or stop all nodes and give them a new etcd.prefix", ErrOtherCluster)
 }
 
+// goesLast reports whether this node waits for those that are starting too. Its file names another store, and may be another cluster's,
+// so theirs come first. One that has its own liveness key waits no more, or two could wait for each other.
+func (a *agent) goesLast(r *records) bool {
+	replacesStore := r.checkStore(a.cluster.config.Load(), true) != nil
+	return replacesStore && r.alive[a.cluster.self].Process != a.process
+}
+
 // greet returns the nodes that run. It fails if there are some and none of them accepts this node.
 func (a *agent) greet(ctx context.Context) (running []placement.NodeID, err error) {
 	var others []placement.Node
 	var alive map[placement.NodeID]aliveRecord
+	var goesLast bool
 	a.state.read(func(r *records) {
-		others = slices.DeleteFunc(r.members(), func(n placement.Node) bool { return n.ID == a.cluster.self || r.alive[n.ID].Starting })
+		goesLast = a.goesLast(r)
+		others = slices.DeleteFunc(r.members(), func(n placement.Node) bool { return n.ID == a.cluster.self || (r.alive[n.ID].Starting && !goesLast) })
 		alive = maps.Clone(r.alive)
 	})
 	answers := make([]error, len(others))
@@ -178,7 +187,8 @@ func (a *agent) greet(ctx context.Context) (running []placement.NodeID, err erro
 	for i, node := range others {
 		// A process that is starting at a node's address, under its name, shows that the liveness key is a dead one's.
 		_, hasKey := alive[node.ID]
-		inTouch := hasKey && !errors.Is(answers[i], peer.ErrStarting)
+		keyIsStale := errors.Is(answers[i], peer.ErrStarting) && !goesLast
+		inTouch := hasKey && !keyIsStale
 		if answers[i] == nil || inTouch {
 			running = append(running, node.ID)
 		}
