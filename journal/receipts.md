@@ -57,6 +57,7 @@ So do the two in which the bucket has since come back, or been split.
 | All have format 6 | Is kept if equal digests make a trail, as they do after one or two ordinary moves. Otherwise it is lost. |
 
 A session that reads drops such a token within seconds. So the needless `LOST` goes only to one that was idle from before the move until after the upgrade, and only once.
+The set-up stores those digests as receipts, so no move or split after the upgrade ends such a token. At first it did not, and `TestAMoveUnderTheLastSetUpEndsNoTokenWhateverFollowsTheUpgrade` got `LOST`.
 Each claim that has no receipt gets a blank one, which matches none. That keeps the old release on record when a later take overwrites its digest.
 
 A take that compared no rows left no record, and overwrote its shard's release. So if another shard's records show that it had the bucket before a blank release, the releasing shard's tokens from before then are lost.

@@ -256,3 +256,24 @@ func TestARemovedShardsReceiptsCountForThePartsOfItsBuckets(t *testing.T) {
 	c.reads(c.resume(own).Get, "trips:11", tripRow(11, 0))
 	c.isToldOnce(loser, "trips:8", tripRow(8, 0))
 }
+
+// Those moves and the split overwrite the digests, which were all that the last set-up kept.
+func TestAMoveUnderTheLastSetUpEndsNoTokenWhateverFollowsTheUpgrade(t *testing.T) {
+	t.Parallel()
+	c, home, away := withLastSetUp(t)
+	movedOn, split := c.tokenOf(home.Primary(), 4, 1), c.tokenOf(away.Primary(), 3, 1)
+	away.asMover("UPDATE trips SET rev = 1 WHERE id = 4")
+	away.exec(home.release("{0}"))
+	home.asMover("UPDATE trips SET rev = 1 WHERE id = 3")
+	home.exec(away.release("{3}"))
+	c.setUp(home)
+	c.setUp(away)
+	home.exec(away.release("{0}"))
+	away.exec(home.release("{0}"))
+	c.settings = "routing: {by: modulo, buckets: 8, initial_shards: 2}"
+	c.setUp(home)
+	c.setUp(away)
+	c.start(1)
+	c.reads(c.resume(movedOn).Get, "trips:4", tripRow(4, 1))
+	c.reads(c.resume(split).Get, "trips:3", tripRow(3, 1))
+}

@@ -42,28 +42,40 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = of
   ON CONFLICT DO NOTHING
 $$;
 
--- Keeps a receipt for some buckets, in place of their oldest if need be. Returns whether any of them lacked it.
-CREATE OR REPLACE FUNCTION freshet.keep_receipt(buckets integer[], receipt bigint, took boolean) RETURNS boolean
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
-DECLARE
-  kept    bigint := CASE WHEN took THEN ~receipt ELSE receipt END;
-  lacking integer[] := ARRAY(SELECT unnest(buckets) EXCEPT SELECT bucket FROM freshet.receipts() WHERE stored = kept);
+-- Keeps one value for each of some buckets, in place of its oldest receipt if need be. Returns whether any of them lacked its value.
+CREATE OR REPLACE FUNCTION freshet.keep_receipts(buckets integer[], kept bigint[]) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off SET enable_nestloop = off AS $$
 BEGIN
-  IF lacking = '{}' THEN
+  IF buckets IS NOT NULL THEN
+    SELECT array_agg(bucket), array_agg(stored) INTO buckets, kept
+    FROM (SELECT * FROM unnest(buckets, kept) EXCEPT SELECT bucket, stored FROM freshet.receipts()) AS lacking(bucket, stored);
+  END IF;
+  IF buckets IS NULL THEN
     RETURN false;
   END IF;
   PERFORM freshet.make_room_for_receipts();
-  UPDATE freshet.released SET digest = kept WHERE bucket = ANY (ARRAY(
-    SELECT DISTINCT ON (r.bucket) freshet.receipt_place(r.bucket, slot) FROM freshet.receipts() r WHERE r.bucket IN (SELECT unnest(lacking)) ORDER BY r.bucket, epoch NULLS FIRST));
+  UPDATE freshet.released SET digest = value FROM (
+    SELECT DISTINCT ON (r.bucket) freshet.receipt_place(r.bucket, slot), value
+    FROM freshet.receipts() r JOIN unnest(buckets, kept) AS lacking(bucket, value) USING (bucket) ORDER BY r.bucket, epoch NULLS FIRST) AS chosen(place, value)
+  WHERE bucket = place;
   RETURN true;
 END
 $$;
+
+CREATE OR REPLACE FUNCTION freshet.keep_receipt(buckets integer[], receipt bigint, took boolean) RETURNS boolean
+LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+  SELECT freshet.keep_receipts(buckets, array_fill(CASE WHEN took THEN ~receipt ELSE receipt END, ARRAY[cardinality(buckets)]))
+$$;
+
+-- What a place holds for a claim's receipt.
+CREATE OR REPLACE FUNCTION freshet.stored_receipt(epoch bigint, taken boolean, checks bigint) RETURNS bigint LANGUAGE sql IMMUTABLE
+  RETURN CASE WHEN taken THEN ((epoch - 1) << 42) | checks ELSE ~((epoch << 42) | checks) END;
 
 -- Stores the blank receipts, so that they outlast their claims. It comes before each change of a claim.
 CREATE OR REPLACE FUNCTION freshet.keep_blank_receipts() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
-  PERFORM freshet.keep_receipt(array_agg(bucket), ~((epoch - owned::integer) << 42), owned) FROM freshet.claims_without_receipts() GROUP BY epoch, owned;
+  PERFORM freshet.keep_receipts(array_agg(bucket), array_agg(freshet.stored_receipt(epoch, owned, 0))) FROM freshet.claims_without_receipts();
 END
 $$;
 
@@ -87,6 +99,23 @@ BEGIN
     SET LOCAL freshet.was_garbled = on;
     RAISE WARNING 'some receipts of moves were missing or made no sense; they are mended, and earlier tokens get LOST';
   END IF;
-  PERFORM freshet.keep_blank_receipts();
+END
+$$;
+
+-- An earlier format kept only the digests of a bucket's rows, at its last release and its last take. Equal rows prove as much as
+-- equal receipts, so the digests become receipts, before a move or a split overwrites them. The blank ones show that some may be missing.
+DO $$
+DECLARE
+  buckets integer[];
+  blanks  bigint[];
+BEGIN
+  SELECT array_agg(bucket), array_agg(freshet.stored_receipt(epoch, owned, 0)) INTO buckets, blanks FROM freshet.claims_without_receipts();
+  PERFORM freshet.keep_receipts(array_agg(o.bucket), array_agg(freshet.stored_receipt(digest & 0xFFFFFFFF, true, (digest >> 32) & 0xFFFFFFFF | 1)))
+  FROM freshet.ownership o JOIN freshet.released last_take ON last_take.bucket = (~o.bucket) - 65536
+  WHERE o.bucket IN (SELECT unnest(buckets)) AND digest & 0xFFFFFFFF BETWEEN 2 AND epoch;
+  PERFORM freshet.keep_receipts(array_agg(bucket), array_agg(freshet.stored_receipt(epoch, owned, (digest >> 32) & 0xFFFFFFFF | 1)))
+  FROM freshet.ownership JOIN freshet.released USING (bucket)
+  WHERE bucket IN (SELECT unnest(buckets)) AND (digest & 0xFFFFFFFF = epoch OR (NOT owned AND digest IS NOT NULL));
+  PERFORM freshet.keep_receipts(buckets, blanks);
 END
 $$;
