@@ -277,3 +277,16 @@ func TestAMoveUnderTheLastSetUpEndsNoTokenWhateverFollowsTheUpgrade(t *testing.T
 	c.reads(c.resume(movedOn).Get, "trips:4", tripRow(4, 1))
 	c.reads(c.resume(split).Get, "trips:3", tripRow(3, 1))
 }
+
+func TestAnUpgradeOfTheSetUpBetweenAReleaseAndItsTakeEndsNoToken(t *testing.T) {
+	t.Parallel()
+	c, home, away := withLastSetUp(t)
+	c.start(1)
+	kept := c.tokenOf(home.Primary(), 4, 1)
+	away.asMover("UPDATE trips SET rev = 1 WHERE id = 4")
+	take := home.release("{0}")
+	c.setUp(home)
+	c.setUp(away)
+	away.exec(take)
+	c.reads(c.resume(kept).Get, "trips:4", tripRow(4, 1))
+}
