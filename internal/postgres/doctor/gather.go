@@ -74,6 +74,8 @@ type server struct {
 	// FreeSenders and FreeSlots count those that the tier holds as free.
 	FreeSenders int `json:"free_senders"`
 	FreeSlots   int `json:"free_slots"`
+	// SlotFunctionsDenied are those that the role needs for the slot which names its cluster, and may not call.
+	SlotFunctionsDenied []string `json:"slot_functions_denied"`
 	// Standbys names the physical replication connections, the tier's aside.
 	Standbys []string `json:"standbys"`
 	// Overrides lists the roles and databases with a synchronous_commit of their own.
@@ -139,7 +141,9 @@ var serverSQL = `SELECT json_build_object(
   'free_senders', current_setting('max_wal_senders')::int
     - (SELECT count(*) FROM pg_stat_replication WHERE application_name NOT LIKE 'freshet:%'),
   'free_slots', current_setting('max_replication_slots')::int
-    - (SELECT count(*) FROM pg_replication_slots WHERE NOT (temporary AND slot_name LIKE 'freshet%')),
+    - (SELECT count(*) FROM pg_replication_slots WHERE NOT (temporary AND slot_name LIKE 'freshet%') AND slot_name !~ '` + probe.HomeSlotPattern + `'),
+  'slot_functions_denied', (SELECT json_agg(proname ORDER BY proname) FROM pg_proc WHERE pronamespace = 'pg_catalog'::regnamespace
+    AND proname IN ('pg_create_physical_replication_slot', 'pg_drop_replication_slot') AND NOT has_function_privilege(oid, 'EXECUTE')),
   'standbys', (SELECT json_agg(r.application_name) FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
     WHERE a.datid IS NULL AND r.application_name NOT LIKE 'freshet:%'),
   'overrides', (SELECT json_agg(json_build_object('value', lower(split_part(setting, '=', 2)), 'owner', concat_ws(' IN ',

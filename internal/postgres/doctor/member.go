@@ -15,7 +15,7 @@ import (
 // What the tier may hold on one member while a shard changes keepers and four nodes keep it.
 const (
 	neededSenders = placement.MostKeepers * postgres.SendersPerKeeper
-	neededSlots   = 6 // a stream each, and two to force records
+	neededSlots   = 7 // a stream each, two to force records, and the one that names the cluster
 	// One keeper needs a probe and a stream, and a slot for the stream.
 	fewestSenders, fewestSlots = 2, 1
 )
@@ -102,6 +102,10 @@ func judgeRole(n notes, s server) {
 	case !s.Replication:
 		n.fault("role "+s.Role+" may not open replication connections",
 			"on the primary: ALTER ROLE "+s.Role+" REPLICATION; or on RDS, GRANT rds_replication TO "+s.Role)
+	}
+	if denied := strings.Join(s.SlotFunctionsDenied, ", "); denied != "" && !s.Replica {
+		n.warn("role "+s.Role+" may not call "+denied+", so nodes cannot leave the slot that names their cluster, and a failover may need freshet promoted",
+			"in this database on the primary: GRANT EXECUTE ON FUNCTION "+denied+" TO "+s.Role)
 	}
 	for _, t := range s.Published {
 		if t.Writable && !s.Replica {

@@ -65,6 +65,16 @@ func TestAnotherOwnerOfTheSetUpsObjectsIsNamedWithAFixThatWorks(t *testing.T) {
 	}
 }
 
+func TestTheRightToLeaveASlotIsChecked(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{})
+	const fix = "GRANT EXECUTE ON FUNCTION pg_create_physical_replication_slot TO " + pgshard.TierRole
+	shard.Exec("REVOKE EXECUTE ON FUNCTION pg_create_physical_replication_slot FROM PUBLIC")
+	expect(t, shard.Spec, fix)
+	shard.Exec(fix)
+	expect(t, shard.Spec)
+}
+
 func TestALoginThatCouldAdmitNoPrimaryIsAFaultAndStopsARoll(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{})

@@ -21,7 +21,8 @@ import (
 // Its name is freshet_OID_directory_KIND_HASH, with the database's oid and the hash of a home. It begins as the name of the
 // set-up's own slot does, because freshet.replicas() takes every other physical slot for a standby's.
 const (
-	homeSlotPattern = `^freshet_[0-9]+_directory_(home|lone)_[0-9a-f]+$`
+	// HomeSlotPattern is a regular expression for such names.
+	HomeSlotPattern = `^freshet_[0-9]+_directory_(home|lone)_[0-9a-f]+$`
 	// A slot is of one kind if the records are in etcd, and of the other if they are in a single node's memory.
 	clusterKind, loneKind = "home", "lone"
 )
@@ -42,7 +43,7 @@ type homeSlots struct {
 // homeSlotsSQL gives one row, with the names of the database's home slots.
 func (s *connection) homeSlotsSQL() string {
 	return fmt.Sprintf(`SELECT coalesce(string_agg(slot_name, ' ' ORDER BY slot_name), '') FROM pg_get_replication_slots()
-WHERE starts_with(slot_name, 'freshet_%d_') AND slot_name ~ '%s';`, s.database, homeSlotPattern)
+WHERE starts_with(slot_name, 'freshet_%d_') AND slot_name ~ '%s';`, s.database, HomeSlotPattern)
 }
 
 func (s *connection) homeSlotPrefix(kind string) string {
@@ -92,7 +93,7 @@ func (s *connection) replaceHomeSlots(ctx context.Context, seen []string, stand 
 WHERE NOT EXISTS (SELECT FROM pg_get_replication_slots() WHERE slot_name = %[1]s)`, name)
 	drop := fmt.Sprintf(`SELECT pg_drop_replication_slot(slot_name) FROM pg_get_replication_slots() WHERE slot_name ~ '%s' AND slot_name <> %s
   AND (slot_name = ANY (string_to_array(%s, ' ')) OR split_part(slot_name, '_', 2) NOT IN (SELECT oid::text FROM pg_database))`,
-		homeSlotPattern, name, sqltext.Literal(strings.Join(seen, " ")))
+		HomeSlotPattern, name, sqltext.Literal(strings.Join(seen, " ")))
 
 	// The new slot comes first, so that a crash does not leave the member with none. A server with no room gets it afterwards.
 	s.task.Leave()

@@ -39,7 +39,7 @@ func (c *claimant) leave(m *pgshard.Member) {
 	shardtest.AwaitSQL(c.t, m, "SELECT NOT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory')")
 }
 
-const countHomeSlots = "SELECT count(*) FROM pg_replication_slots WHERE slot_name ~ '" + homeSlotPattern + "'"
+const countHomeSlots = "SELECT count(*) FROM pg_replication_slots WHERE slot_name ~ '" + HomeSlotPattern + "'"
 
 func TestAHomeSlotHoldsNothingBackAndTakesTheLastOnesPlace(t *testing.T) {
 	t.Parallel()
