@@ -38,7 +38,9 @@ test("new reads avoid a frozen node", async (t) => {
   const writes = t.mock.method(net.Socket.prototype, "write");
   await Promise.all(Array.from({ length: 100 }, (_, id) => cache.get(`t:${id}`)));
   const gets = writes.mock.calls.filter((call) => String(call.arguments[0]).includes("t:"));
-  assert.deepEqual(gets.map((call) => `127.0.0.1:${(call.this as net.Socket).remotePort}`), [far.addr], "they share one write, too");
+  // The fake nodes write in this process too, and the bytes of their clocks can spell anything.
+  const asked = gets.map((call) => `127.0.0.1:${(call.this as net.Socket).remotePort}`).filter((addr) => [near.addr, far.addr].includes(addr));
+  assert.deepEqual(asked, [far.addr], "they share one write, too");
   assert.equal(far.asked.length, 100);
   assert.deepEqual([...near.sockets].map(({ destroyed }) => destroyed), [false], "that must not wait for a hang-up");
 });
