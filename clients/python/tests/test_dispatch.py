@@ -34,7 +34,7 @@ class FakeNode:
         self.zone = zone
         self.reply: Reply = wire.FOUND
         self.cluster = "1"
-        self.lost_ns = 0
+        self.clock = time.monotonic_ns
         self.packets: list[int] = []
         """How many gets each packet had."""
         self.connections: list[socket.socket] = []
@@ -65,7 +65,7 @@ class FakeNode:
                 self.packets += filter(None, [sum(kind == wire.GET for kind, _ in frames)])
                 if self.reply == "freeze":
                     continue
-                clocks = [time.monotonic_ns() - self.lost_ns, *([time.time_ns()] if wall else [])]
+                clocks = [self.clock(), *([time.time_ns()] if wall else [])]
                 wall = False
                 clock = frame(wire.CLOCK, struct.pack(f"<{len(clocks)}q", *clocks))
                 replies = [frame(wire.PONG) if kind == wire.PING else self._answer(body) for kind, body in frames]
@@ -135,7 +135,8 @@ def test_a_read_fails_at_its_deadline(pair: Pair, get: Get, reply: Reply, monkey
 
 
 def test_a_node_whose_clock_stood_still_is_not_believed(pair: Pair, get: Get) -> None:
-    pair.near.lost_ns = 1000 * 10**9
+    long_ago = time.monotonic_ns() - 1000 * 10**9
+    pair.near.clock = lambda: long_ago
     assert get() == {"from": "far"}
 
 

@@ -71,9 +71,14 @@ def test_a_write_that_a_failover_undoes_is_reported_once() -> None:
             db.execute(PUT, [1, "undone"])
         box.fault("{do: primary_crash, shard: 0, promote_after_s: 0}")
         eventually("the new primary is served", lambda: retried(cache.get, "trips:1", strict=True))
+
+        def read_beside_a_wrong_key() -> None:
+            with suppress(freshet.InvalidError):  # This is all that is said while the other keys are refused.
+                cache.get_many(["trips:x", "trips:1", "trips:2"])
+
         with cache.session(session.token):
             with pytest.raises(freshet.WriteLostError):
-                retried(cache.get_many, ["trips:x", "trips:1", "trips:2"])
+                eventually("the loss is reported", read_beside_a_wrong_key)
             assert status_of(cache, 1) == "kept"
 
 

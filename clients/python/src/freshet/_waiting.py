@@ -1,6 +1,6 @@
 """How threads and event loops wait for their calls. They share one dispatcher, and so one link to each node.
 
-A caller polls the sockets itself, since to be woken by a thread of ours would cost more than the rest of a read.
+A caller polls the sockets itself, since to be woken by a thread of ours would make a read a third dearer.
 """
 
 import asyncio

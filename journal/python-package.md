@@ -1,0 +1,85 @@
+# The Python package
+
+## The problem
+
+An independent tester (a model) had to write the session, the token's hook and the middleware by hand. With redis-py, one refusal blocked a worker for 16 s and lost its reason.
+The package takes its protocol, hedging, sessions and headers from [the Node.js package](node-package.md). Two things are Python's own: who polls the sockets, and where psycopg is hooked.
+
+All numbers are from Python 3.13, on 32 cores that other work kept at a load of 50 to 140. Compare only within a row.
+
+## Who polls the sockets
+
+Blocking threads and event loops must both hedge within milliseconds, with the rules written once. Costs are microseconds of the process's CPU for a read: the median of five rounds in turn, and their range.
+
+| Option | 1 thread | 16 threads | Verdict |
+|---|---|---|---|
+| A connection for each thread, as in redis-py | | | Not built. No packet is shared, and each thread must find a frozen node for itself. |
+| One client for threads, and one for each event loop | | | Not built. Django under WSGI makes a loop for each async view, which would dial every node. |
+| A background thread polls, and wakes each caller | 70 (68 to 73) | 62 (53 to 89) | Measured by making every caller a follower of such a thread, so there is no commit. |
+| **A waiting caller polls for all** | 52 (48 to 80) | 50 (50 to 55) | One thread leads, and hands over when its read ends. A loop watches the selector's own descriptor. |
+
+A read is a generator that yields its gets, so the blocking and asyncio calls differ by one `await`. A background thread only redials and pings.
+The price: if threads and a loop read at once, the loop may take the leader's answer, which the leader then notices up to 2 ms late.
+
+| Change | Gain by itself |
+|---|---|
+| While a link owes a reply, threads' gets gather for its next packet | 57 (53 to 64) to 50 (50 to 55) with 16 threads. Such a get waits up to one round trip more. |
+| A loop's first get goes at once, and the others at the end of its turn | 33 (32 to 36) to 24 (23 to 25) with 64 tasks |
+| The wrapper remembers what it found in 512 statements' texts | A `SELECT` in a session cost 100, and now 71, against 55 unwrapped. |
+
+## What a read costs
+
+`bench/measure.py cpu`, with parsing. Rows have 400 bytes, and a few keys are far busier than the rest. The rival is redis-py 7.4 with hiredis, from Valkey.
+Each cell has the medians of five rounds in turn, from two runs.
+
+| Callers | Freshet | In a session | redis-py | Highest ratio of medians | Worst round |
+|---|---|---|---|---|---|
+| 1 thread | 52, 39 | 56, 43 | 57, 48 | 0.97 | 1.15 |
+| 16 threads | 59, 95 | 64, 107 | 76, 178 | 0.84 | 0.99 |
+| 1 thread, pausing 5 ms | 315, 281 | 308, 276 | 344, 299 | 0.94 | 2.75 |
+| 1 task | 71, 70 | 91, 70 | 135, 120 | 0.67 | 0.90 |
+| 64 tasks | 29, 25 | 34, 29 | 115, 91 | 0.32 | 0.34 |
+| 1 task, pausing 5 ms | 504, 524 | 533, 518 | 569, 527 | 0.99 | 1.15 |
+
+So the medians meet the target of 1.2. A pausing round has only about 110 reads, and pays mostly for waking up. The bench flatters Freshet a little, since its pings go on during redis-py's rounds.
+
+## What a lost node costs
+
+`bench/measure.py faults`: 1,000 reads a second for 5 s, with three nodes. The nearest is frozen or killed after 0.5 s. These are the `lost_s` of all eight runs, four with `copies: 2` and four with `all`, in order of size.
+
+| Callers | No fault | Frozen | Killed |
+|---|---|---|---|
+| Tasks | 0, 0, 0.03, 0.03, 0.10, 0.17, 0.89, 1.12 | 0, 0, 0, 0.01, 0.01, 0.01, 0.01, 0.03 | 0, 0, 0, 0, 0.02, 0.07, 0.46, 0.51 |
+| Threads | 0.01, 0.02, 0.03, 0.04, 0.05, 0.13, 1.75, 2.20 | 0.01, 0.02, 0.03, 0.06, 0.06, 0.09, 0.32, 0.50 | 0.03, 0.04, 0.06, 0.09, 0.09, 0.10, 0.12, 0.19 |
+
+The medians are within the target of 0.1, but 6 of the 32 runs with a fault were not. The machine lost more than that with no fault at all, and the worst runs came in pairs, from two benches that ran at once.
+So a fault's cost is below this machine's noise, and the target still needs a run on a quiet one.
+
+## Where psycopg is hooked
+
+| Option | Verdict |
+|---|---|
+| A proxy for the connection and its cursors | Not built. Frameworks check types, and make cursors of their own classes. |
+| Subclasses, and `cursor_factory` | Not built. Django sets its own factory, and `execute`, `executemany`, `stream`, `copy`, transactions and pipelines would each need a blocking and an async copy. |
+| Django's `execute_wrapper` and `on_commit` | Not built. They serve only Django, and miss what uses the driver's cursor directly. |
+| **The connection's `wait` method** | Every operation passes through it as a generator, blocking or not, with the connection's lock held for statements and commits. libpq says whether a transaction is open. |
+
+The hook tells operations apart by private names. An unknown one counts as a write that may commit, so a rename costs only tokens and strict reads.
+The tests passed with psycopg 3.2.3, 3.2.5 and 3.3.3, Python 3.10, 3.13 and 3.14, and Django 5.2 and 6. With no token given, all 32 tests of own writes failed.
+
+Wrong guesses, and traps:
+
+- I assumed that psycopg resumes a waiting generator ten times a second, so that the token's query could watch its own deadline. A test of a late token hung, and the wrapper now waits for its query itself.
+- After a pipeline, which `executemany` uses, psycopg leaves pipeline mode. libpq refuses that while a late token's query runs, so a committed write raised an error (8cec1de9). The wrapper now leaves the mode for psycopg.
+- Django restores autocommit after each `atomic` block, and `with connection` commits again. On a connection that died during the token, either would report the commit as failed. The wrapper skips those calls, until a real statement finds the connection dead.
+- A late token's query is left running. A cancel request could hit the application's next statement instead.
+
+## Tried once, with the stream 1 s late
+
+| Path | Stale own reads |
+|---|---|
+| SQLAlchemy 2.1's ORM, unwrapped | 300 of 300 |
+| The same, wrapped, with and without `AUTOCOMMIT` | 0 of 300 each |
+| A bare `fetch` to Django: a write, and its redirect to a read | 200 of 200 |
+| The browser's script, under Node.js, and Go's `Transport` | 0 of 200 each |
+| A Python write, and `outgoing` to Go's middleware | 0 of 200 |
