@@ -30,7 +30,7 @@ Every other alarm is needless. It is counted under the gravest doubt that the st
 | The count plus three standard deviations, from the test's own seeds | Each test logs that figure. But a burst is too rare for a few hundred seeds to show its size: after a change that redrew all runs, 7 tests were over. |
 | **That, and for random faults at least the test's share of `TestRandomFaults`' budget** | Chosen. After the same change one test was over, by 15 against 13, and going back none was. A budget is twice the count or more, so it finds gross flaws only. |
 
-**One thing is looser.** In the 43 tests with a budget for `Unwatched`, all but three of them among random faults, the old judge forbade such an alarm if the cache said that it had watched the run end. The model cannot know that, so those now count against the budget.
+**One thing is looser.** In the 44 tests with a budget for `Unwatched`, all but four of them among random faults, the old judge forbade such an alarm if the cache said that it had watched the run end. The model cannot know that, so those now count against the budget.
 In all other tests it is stricter, since the old judge excused them without counting.
 
 ## Counts

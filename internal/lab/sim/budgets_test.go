@@ -39,6 +39,7 @@ var budgets = map[string]check.Alarms{
 	"TestCutsThatConnectionsOutliveAmongRandomFaults":                                             {check.Unwatched: 102, check.Twins: 172, check.Failover: 284},                   // 17, 9, 92
 	"TestEndurance": {check.Unwatched: 139, check.Twins: 236, check.Failover: 464}, // 7, 53, 154
 	"TestHistories/a_promotion_erases_cached_rows":                                                     {check.Failover: 20},                                                         // 7
+	"TestKeepersThatDifferOnAPromotionMakeNoRestoreOfARestart":                                         {check.Unwatched: 6},                                                         // 1
 	"TestLookbacks/a_copy_passes_the_tokens_out_of_reach_and_crashes":                                  {check.Restore: 113},                                                         // 59
 	"TestLookbacks/a_copy_passes_the_tokens_out_of_reach_and_fails_over":                               {check.Restore: 63},                                                          // 29
 	"TestLookbacks/a_primary_is_rolled_back,_and_its_replicas_are_not":                                 {check.Restore: 2293},                                                        // 1421
