@@ -105,6 +105,8 @@ ones are in [docs/performance.md](../docs/performance.md).
 | --- | --- |
 | [bench](bench.md) | How does the bench send and judge its load, and can it fail? |
 | [bench-look-ups](bench-look-ups.md) | How is a list checked, and what limits the share absorbed? |
+| [test-time](test-time.md) | Where does the tests' time go? |
+| [independent-judge](independent-judge.md) | How does the simulator judge `LOST` without asking the cache? |
 | [simulator](simulator.md) | What does the simulator model, and what did it find? |
 | [many-seeds](many-seeds.md) | What did a long search of new seeds find? |
 | [random-histories](random-histories.md) | How is the stream checked against real servers, with no model? |
@@ -117,4 +119,5 @@ ones are in [docs/performance.md](../docs/performance.md).
 | [lost-limits](lost-limits.md) | Which wrong reports of `LOST` can no rule avoid? |
 | [cost-of-fixes](cost-of-fixes.md) | What did the fixes since def741c cost? |
 | [recorded-tokens](recorded-tokens.md) | What makes `LOST` exact for a writer? |
+| [tickets](tickets.md) | How can a token be taken inside the write's own transaction? |
 | [caveats](caveats.md) | Which of the manual's warnings could be closed in code? |
