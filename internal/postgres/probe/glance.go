@@ -77,6 +77,7 @@ func (s *connection) glance(ctx context.Context, question origin.Question, due b
 	s.takeLocks(r)
 	s.pulse.take(r)
 	sample, before := last.sample, r.movedPositions(last.before)
+	s.synchrony.saw(before) // The next query must not beat on evidence that this one has outdated.
 	if s.primary {
 		r.snapshot(&sample)
 	}

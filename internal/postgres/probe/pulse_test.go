@@ -2,6 +2,7 @@ package probe
 
 import (
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -62,5 +63,28 @@ func TestNoEvidenceIsPassedOnAcrossAReload(t *testing.T) {
 	}
 	if len(next.session.pulse.heard) != 1 {
 		t.Errorf("it has heard %v, and not just the other prober", next.session.pulse.heard)
+	}
+}
+
+// A probe that finds a reload with its glance goes on to read everything. If the glance was slow, another beat is due by then.
+func TestAProberBeatsNoMoreOnceAGlanceHasShownItAReload(t *testing.T) {
+	t.Parallel()
+	shard, old := startReloaded(t)
+	old.until("it has a basis for a glance", func(origin.Sample) bool { return old.session.basis != nil })
+	setSyncList(shard, "other")
+	awaitList(t, shard, "other")
+	pulse := &old.session.pulse
+	before := pulse.beats
+
+	pulse.at = time.Time{}
+	enough, err := old.session.glance(t.Context(), origin.Question{}, false)
+	if err != nil || enough {
+		t.Fatalf("the glance after a reload gives %v, %v", enough, err)
+	}
+	pulse.at = time.Time{}
+	_, _, err = old.session.readAll(t.Context(), origin.Question{})
+	shardtest.Must(t, err)
+	if beats := pulse.beats - before; beats != 1 {
+		t.Errorf("it has beaten %d times since the reload; with a beat that was under way, %d vouch for the new settings", beats, vouchingBeats-1)
 	}
 }
