@@ -24,8 +24,12 @@ import (
 // So a new home is not in force until the old one has been closed, or every node has left it. Nobody reads or
 // writes a shard's record in a home that is not in force, and the nodes there count as out of touch with etcd.
 
-// formerHomes bounds home.Former and home.Renamed.
-const formerHomes = 16
+const (
+	// formerHomes bounds home.Former.
+	formerHomes = 16
+	// renamesPerNode is what each node adds to that bound for home.Renamed. It allows for a few starts that fail.
+	renamesPerNode = 4
+)
 
 // ErrMoved says that the cluster has left the etcd that a file names.
 var ErrMoved = errors.New("the cluster has moved to another etcd; give this file its etcd.endpoints. " +
@@ -165,7 +169,8 @@ func (a *agent) leaveCopy(ctx context.Context) error {
 // renameHome is for a starting node whose etcd may be such a copy. Keepers that still use the original then show as another cluster's.
 func (a *agent) renameHome(ctx context.Context) error {
 	return a.amendHome(ctx, func(r *records) (home, bool) {
-		renamed := remember(r.home.Renamed, r.homes(), formerHomes)
+		// Nodes that start at once each rename the home, and the members' slots have the name from before them all.
+		renamed := remember(r.home.Renamed, r.homes(), formerHomes+renamesPerNode*len(r.residents()))
 		return home{ID: placement.HomeID(rand.Text()), Renamed: renamed, Awaited: r.home.Awaited, Forgotten: r.home.Forgotten}, true
 	})
 }

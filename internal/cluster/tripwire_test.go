@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/placement"
@@ -175,4 +178,38 @@ func TestAMarkStandsIfANodeReturnsThatWasLostTogetherWithEtcd(t *testing.T) {
 	w.lose(r, b.Close)
 	eventually(t, "the records are back", func() bool { return w.alive("a") && a.HomeProblem() != nil })
 	requireMarkStands(t, w.joinWith("b", r.addr, file("xy", 1)))
+}
+
+// Each of them renames the home. The members' slots have its first name, and would otherwise pass for another cluster's.
+func TestAHomeKeepsItsNameFromBeforeAPowerCutHoweverManyNodesStartAtOnce(t *testing.T) {
+	w := newWorld(t)
+	nodes := w.joinMany(formerHomes+4, store)
+	name(t, nodes[0], 0, 0)
+	awaitTripwire(t, nodes[0])
+	before := nodes[0].Homes().Present()
+	for _, node := range nodes {
+		node.Close()
+	}
+	var laid tripwire
+	nodes[0].state.read(func(r *records) { laid = r.tripwire })
+	_, err := w.client.Revoke(t.Context(), laid.Early) // which breaks it, as a restart of etcd does
+	must(t, err)
+
+	var starting errgroup.Group
+	for i, node := range nodes {
+		cfg := w.config(string(node.self), w.addr(), store)
+		starting.Go(func() (err error) {
+			nodes[i], err = Join(t.Context(), Options{Config: cfg, Logger: slog.New(slog.DiscardHandler), Peers: restarting{network{w, cfg}}, CheckReach: w.reach})
+			if err == nil {
+				t.Cleanup(nodes[i].Close)
+			}
+			return err
+		})
+	}
+	must(t, starting.Wait())
+	for _, node := range nodes {
+		if renamed := node.Homes().Renamed; !slices.Contains(renamed, before) {
+			t.Fatalf("%s remembers %d earlier homes, but not the one from before the power cut", node.self, len(renamed))
+		}
+	}
 }
