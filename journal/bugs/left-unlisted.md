@@ -16,15 +16,11 @@ A commit that cannot lock the publication leaves its partition to the holder's c
 The trigger adds a second chore, and lists only if that one is still deferred, which it is only at a commit. Commits then list in turn, by a lock on `freshet.chores`.
 
 ## What is left
-A migration still takes the publication's lock early if it makes a partitioned table unfit, as by dropping its key. If it rolls back, a partition that was added meanwhile waits for the next such table's migration, or for `freshet.publish()`, which `doctor` advises. Nothing runs at a rollback.
-
-| Not built | Why |
-| --- | --- |
-| A keeper lists it | Nodes promise to write nothing, and to take no transaction id. |
-| A spare publication | Streams would have to restart, and facts to follow two lists. A migration could hold both locks. |
+Two kinds of transaction still hold the publication's lock for long: see [unlisted-after-rollback](unlisted-after-rollback.md).
 
 ## Cost
-A commit with a new partition waits for another such commit, for up to 10 s, where it gave up after 0.1 s.
+A commit with a new partition waits for another such commit, for up to 10 s, where it gave up after 0.1 s. Its table stays locked meanwhile.
+Four jobs each added two partitions to a table of their own, while a synchronous replica took 1 s for each commit. In one run each, the slowest took 6.3 s and no partition was left out; under 0.5's set-up it took 2.1 s, and three were.
 
 ## Test
 `TestAPartitionIsListedOnceALongMigrationBesideItHasEnded` and `TestTwoCommitsAtOnceListBothTheirPartitions` failed before.

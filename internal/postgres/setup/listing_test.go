@@ -1,11 +1,14 @@
 package setup_test
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/postgres/setup"
 )
 
 const (
@@ -15,7 +18,10 @@ const (
 
 func startWithTwoPartitionedTables(t *testing.T) *pgshard.Member {
 	t.Helper()
-	return startWithSchema(t, shardtest.SpecOf(t, 1, "trips", "fares"), partitioned+"; CREATE TABLE fares (id int PRIMARY KEY) PARTITION BY LIST (id)")
+	m := pgtest.Start(t, pgtest.Options{Settings: map[string]string{"max_prepared_transactions": "1"}}).Primary()
+	pgtest.Exec(t, m, partitioned+"; CREATE TABLE fares (id int PRIMARY KEY) PARTITION BY LIST (id)")
+	pgtest.Exec(t, m, setup.SQL(shardtest.SpecOf(t, 1, "trips", "fares"), 0, pgshard.TierRole))
+	return m
 }
 
 func TestAPartitionIsListedOnceALongMigrationBesideItHasEnded(t *testing.T) {
@@ -56,4 +62,29 @@ func TestTwoCommitsAtOnceListBothTheirPartitions(t *testing.T) {
 	shardtest.Must(t, firstResult.Close())
 	shardtest.Must(t, secondResult.Close())
 	expect(t, m, listedPartitions, "early late cheap")
+}
+
+func TestAPartitionIsListedOnceTheHolderOfThePublicationsLockHasEnded(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ hold, end, listed string }{
+		"drops a key and rolls back": {"ALTER TABLE trips DROP CONSTRAINT trips_pkey", "ROLLBACK", "early cheap"},
+		"is prepared and commits":    {newTrips + "PREPARE TRANSACTION 'job'", "COMMIT PREPARED 'job'", "early late cheap"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := startWithTwoPartitionedTables(t)
+			long := pgtest.Connect(t, m.DSN)
+			run(t, long, "BEGIN;"+c.hold)
+			pgtest.Exec(t, m, newFares)
+			run(t, long, c.end)
+			var broken error
+			if listed := pgtest.Value[string](t, m, listedPartitions); listed != c.listed {
+				broken = fmt.Errorf("the listed partitions are %q, and not %q", listed, c.listed)
+			}
+
+			pgtest.Exec(t, m, "SELECT freshet.publish()")
+			expect(t, m, listedPartitions, c.listed)
+			knownbug.Expect(t, "unlisted-after-rollback", broken)
+		})
+	}
 }
