@@ -55,5 +55,9 @@ To get a new test's budget, run it with `-seeds` set to its usual number.
 
 ## Wrong guesses
 
+Both judges failed a true alarm: a read began while its write was lost, and was answered a millisecond after the old primary was reinstated. A record now counts against an alarm only if the shard had it throughout the read.
+
+Two directed tests had no needless alarm when we measured, and 1 and 9 after the next change to the tier redrew their runs. They got budgets then. So a budget of none or 5 can still fail by chance.
+
 We first took `Unwatched` to need a node that was killed, paused or cut off from its peers. The suite had alarms outside that. In one, a primary restarted and was replaced 0.7 s later with no node away.
 In another, nodes were cut off only from members. The old judge had passed both.

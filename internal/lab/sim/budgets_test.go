@@ -44,6 +44,7 @@ var budgets = map[string]check.Alarms{
 	"TestLookbacks/a_copy_passes_the_tokens_out_of_reach_and_fails_over":                               {check.Restore: 63},                                                          // 29
 	"TestLookbacks/a_primary_is_rolled_back,_and_its_replicas_are_not":                                 {check.Restore: 2293},                                                        // 1421
 	"TestLookbacks/machines_are_rolled_back_twice":                                                     {check.Restore: 4577},                                                        // 2849
+	"TestLosses/a_node_hears_of_a_move_but_not_of_the_failover_before_it":                              {check.Failover: 37},                                                         // 9
 	"TestLosses/a_failover_is_undone_in_favour_of_the_old_primary":                                     {check.Restore: 6},                                                           // 1
 	"TestLosses/a_lone_address_moves_to_a_promoted_standby":                                            {check.Failover: 33},                                                         // 16
 	"TestLosses/a_restore_loses_only_what_no_probe_of_the_primary_saw":                                 {check.Restore: 91},                                                          // 48

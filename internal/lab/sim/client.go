@@ -291,7 +291,7 @@ func (w *World) judge(q *request, answer cache.Answer) {
 		w.logf("%s", describeAnswer(q, answer))
 	}
 	if len(q.token) > 0 {
-		q.Evidence = tokens{sent: q.token, returned: answer.Token}
+		q.Evidence = tokens{sent: q.token, returned: answer.Token, began: q.Began}
 	}
 	switch answer.Status {
 	case cache.Found, cache.Absent, cache.Invalid:

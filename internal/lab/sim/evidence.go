@@ -7,12 +7,16 @@ import (
 
 	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
+	"github.com/freshet/freshet/internal/lab/sim/virtual"
 	"github.com/freshet/freshet/internal/model/token"
 )
 
 // tokens are those of a read and of its answer. They implement check.Evidence, so a mistake here can blunt the
 // judge only as far as the model's own rules, which need no token.
-type tokens struct{ sent, returned []byte }
+type tokens struct {
+	sent, returned []byte
+	began          virtual.Time
+}
 
 func (t tokens) Carries(v *pgmodel.Version) bool {
 	parts, _ := token.Parse(nil, t.sent)
@@ -38,12 +42,12 @@ func (t tokens) Fits(shard *pgmodel.Shard, doubt check.Doubt) bool {
 	})
 }
 
-// accusing returns the shard's parts that the answer does not give back, less those whose record the shard still has.
+// accusing returns the shard's parts that the answer does not give back, less those whose record the shard has had throughout the read.
 func (t tokens) accusing(shard *pgmodel.Shard) []token.Part {
 	sent, _ := token.Parse(nil, t.sent)
 	returned, _ := token.Parse(nil, t.returned)
 	return slices.DeleteFunc(sent, func(p token.Part) bool {
 		givenBack := slices.ContainsFunc(returned, func(kept token.Part) bool { return reflect.DeepEqual(kept, p) })
-		return p.Shard != shard.Number || givenBack || (p.Recorded() && shard.Remembers(p.Incarnation, p.Position.LSN-1))
+		return p.Shard != shard.Number || givenBack || (p.Recorded() && shard.Remembers(p.Incarnation, p.Position.LSN-1, t.began))
 	})
 }

@@ -118,10 +118,10 @@ func (s *Shard) Vouches(run token.Incarnation, lsn wal.LSN) bool {
 	return !next.Recovered && next.Interlude == 0 && !slices.ContainsFunc(s.Primary.tip().history.Forks, between)
 }
 
-// Remembers reports whether the primary's log has what a run wrote up to a position, and that run is among the last that the store keeps notes of.
-func (s *Shard) Remembers(run token.Incarnation, end wal.LSN) bool {
+// Remembers reports whether the primary's log has had what a run wrote up to a position since some time, and that run is among the last that the store keeps notes of.
+func (s *Shard) Remembers(run token.Incarnation, end wal.LSN, since virtual.Time) bool {
 	noted := slices.ContainsFunc(s.Primary.notes(), func(n origin.Note) bool { return token.IncarnationOf(n.Booted) == run })
-	return noted && slices.ContainsFunc(s.Primary.log, func(r *Record) bool { return r.End == end && r.Run == run })
+	return noted && slices.ContainsFunc(s.Primary.log, func(r *Record) bool { return r.End == end && r.Run == run && r.Regained <= since })
 }
 
 // endRun is called just before the primary stops or is replaced.
