@@ -12,11 +12,18 @@ import (
 
 // crashed has watched a run as far as the landmark, and then heard of one that recovered to a position.
 func crashed(recovered wal.LSN) (c *lateFeed, reader []byte) {
+	return crashedAfter(func(*lateFeed) {}, recovered)
+}
+
+// crashedAfter is crashed, with more of the first run's story after the landmark.
+func crashedAfter(story func(*lateFeed), recovered wal.LSN) (c *lateFeed, reader []byte) {
 	c = newLateFeed()
+	c.report.LooksBack = true
 	first := c.report.Incarnation.Booted
 	for range 2 {
 		c.primaryHolds(200, &protocol.Feed{To: 200, Commits: []origin.Commit{changing(200, "t:1")}, Landmark: landmark})
 	}
+	story(c)
 	c.report.Incarnation = protocol.Incarnation{Member: "m0", Booted: 2e6, Resumed: recovered, Recovered: recovered,
 		Continues: first, Witnessed: recovered, Inherited: recovered,
 		Notes: []origin.Note{{Booted: first, Began: 50}, {Booted: 2e6, Began: recovered, Recovered: true}}}
@@ -78,5 +85,72 @@ func TestAQuestionAboutTheLogOutlastsAPauseButNotAKeeperThatNeverAnswers(t *test
 	}
 	if got := c.verdictOn(reader); got != "kept" {
 		t.Errorf("after 3 s of reports the read %s", got)
+	}
+}
+
+func TestNoReadWaitsForAKeeperThatDoesNotLookBack(t *testing.T) {
+	c, reader := crashedAfter(func(c *lateFeed) { c.report.LooksBack = false }, 1000)
+	c.report.Unanimous = c.now
+	c.primaryHolds(1000, nil)
+	if got := c.verdictOn(reader); got != "kept" {
+		t.Errorf("the read %s", got)
+	}
+}
+
+func TestARunMayWriteUnseenAsItDidInSight(t *testing.T) {
+	const megabyte, loaded = 1 << 20, 200 << 20
+	idle := func(*lateFeed) {}
+	load := func(c *lateFeed) {
+		for held := wal.LSN(megabyte); held <= loaded; held += megabyte {
+			c.primaryHolds(held, nil)
+		}
+	}
+	loadAndRest := func(c *lateFeed) {
+		load(c)
+		for range 500 {
+			c.primaryHolds(loaded, nil)
+		}
+	}
+	for name, test := range map[string]struct {
+		story     func(*lateFeed)
+		recovered wal.LSN
+		want      string
+	}{
+		"a switch of files":      {idle, 16*megabyte + 1000, "kept"},
+		"two":                    {idle, 32*megabyte + 1000, "lost"},
+		"a load that goes on":    {load, loaded + 50*megabyte, "kept"},
+		"for far longer":         {load, 4 * loaded, "lost"},
+		"a load that had ceased": {loadAndRest, loaded + 50*megabyte, "lost"},
+	} {
+		for _, outcome := range []origin.LookbackOutcome{origin.LogUnread, origin.LogRemoved} {
+			c, reader := crashedAfter(test.story, test.recovered)
+			c.report.Unanimous = c.now
+			c.report.LookedBack = &protocol.LookedBack{Number: 1, LookbackResult: origin.LookbackResult{Outcome: outcome}}
+			c.primaryHolds(test.recovered, nil)
+			if got := c.verdictOn(reader); got != test.want {
+				t.Errorf("%s, with outcome %d: the read is %s, want %s", name, outcome, got, test.want)
+			}
+		}
+	}
+}
+
+func TestWhereTheLogCannotBeReadARunThatLacksMuchAppliedLogMayBeACopys(t *testing.T) {
+	const applied = 100 << 20
+	goesOn := func(c *lateFeed) {
+		c.primaryHolds(applied, &protocol.Feed{To: applied, Commits: []origin.Commit{changing(applied, "t:2")}, Landmark: origin.Landmark{Through: applied, Stamp: 9}})
+		for range 500 {
+			c.primaryHolds(applied, nil)
+		}
+	}
+	for recovered, want := range map[wal.LSN]string{applied - 1000: "kept", applied / 2: "lost"} {
+		for _, outcome := range []origin.LookbackOutcome{origin.LogUnread, origin.LogRemoved} {
+			c, reader := crashedAfter(goesOn, recovered)
+			c.report.Unanimous = c.now
+			c.report.LookedBack = &protocol.LookedBack{Number: 1, LookbackResult: origin.LookbackResult{Outcome: outcome}}
+			c.primaryHolds(recovered, nil)
+			if got := c.verdictOn(reader); got != want {
+				t.Errorf("recovered to %s, with outcome %d: the read is %s, want %s", recovered, outcome, got, want)
+			}
+		}
 	}
 }

@@ -48,6 +48,8 @@ type LogIdentity struct {
 	Lineage *Lineage
 	// Overrun, unless zero, is past a fork of the history, and a quorum of that timeline had it.
 	Overrun wal.Position
+	// LooksBack says that the keeper answers a Poll's Lookback, so that the answer is worth waiting for.
+	LooksBack bool `codec:"ignorable"`
 	// LookedBack is attached for as long as the node repeats the question.
 	LookedBack *LookedBack `codec:"ignorable"`
 }

@@ -72,6 +72,30 @@ func TestACopyThatPassesATokenOutOfReachAndCrashesIsReported(t *testing.T) {
 	})
 }
 
+// The copy ends before all the later commits that the node has seen, so only an early landmark can speak for its log.
+func TestACopyFromEarlyInTheRunThatPassesATokenOutOfReachIsReported(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, solo)
+	s := c.shards[0]
+	kept := c.readersToken("trips:2", 2, 1)
+	c.awaitNewerProof()
+	copied := s.copyOutOfReach()
+	reader := c.readersToken("trips:1", 1, 1)
+	s.exec(switchFile)
+	s.exec(padding)
+	for rev := 1; rev <= 40; rev++ {
+		c.readersToken("trips:3", 3, rev)
+	}
+
+	s.restoreFrom(copied, s.Primary())
+	s.exec(padding)
+	s.crash()
+	s.exec("ALTER ROLE freshet LOGIN")
+	c.awaitNewerProof()
+	c.isToldOnce(reader, "trips:1", tripRow(1, 0))
+	c.reads(c.resume(kept).Get, "trips:2", tripRow(2, 1))
+}
+
 // The copy has every commit that the node knew. Only the record of its own recovery shows that it lacks a later one.
 func TestACopyFromAfterTheLastKnownCommitIsReportedToAWriterWithNoRecord(t *testing.T) {
 	t.Parallel()
@@ -113,6 +137,10 @@ func TestAnOrdinaryCrashLosesNothingForAReader(t *testing.T) {
 		"whose recovery removes the last commit's file": {keepsNoLog, func(c *tier) {
 			c.shards[0].exec("SELECT pg_switch_wal()")
 			c.awaitNewerProof()
+			crashes(c)
+		}},
+		"just after a switch of files": {keepsNoLog, func(c *tier) {
+			c.shards[0].exec(switchFile)
 			crashes(c)
 		}},
 		"while the node is paused": {solo, func(c *tier) {

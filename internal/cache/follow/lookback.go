@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -37,31 +38,33 @@ type lookback struct {
 type lastRun struct {
 	booted  origin.ServerTime
 	history wal.History
-	// It began to write at or before resumed, and was seen to get as far as seen.
-	resumed, seen wal.LSN
+	// It began to write at or before resumed.
+	resumed wal.LSN
+	pace    pace
 	// watched says that the node was in touch when it gave way.
 	watched bool
 	// followsAnother says that it is not the first that the node has known.
 	followsAnother bool
 }
 
-// landmarks keeps the latest, and ever fewer of the older ones. A failover or a restore may end the log before any of them.
+// landmarks keeps the latest, ever fewer of the older ones, and the first. A failover or a restore may end the log before any of them.
 type landmarks struct {
-	kept   [24]origin.Landmark
-	latest origin.Landmark
-	count  uint32
+	kept          [24]origin.Landmark
+	first, latest origin.Landmark
+	count         uint32
 }
 
 func (ls *landmarks) add(landmark origin.Landmark) {
 	if landmark.Stamp != 0 && landmark != ls.latest {
 		ls.count++
+		ls.first = cmp.Or(ls.first, landmark)
 		ls.latest, ls.kept[min(bits.TrailingZeros32(ls.count), len(ls.kept)-1)] = landmark, landmark
 	}
 }
 
 // before returns the last at or before a position, or one with no stamp.
 func (ls *landmarks) before(end wal.LSN) (last origin.Landmark) {
-	for _, landmark := range ls.kept {
+	for _, landmark := range append(ls.kept[:], ls.first) {
 		if landmark.Through <= end {
 			last = last.Later(landmark)
 		}
@@ -73,7 +76,7 @@ func (ls *landmarks) before(end wal.LSN) (last origin.Landmark) {
 func (s *Shard) gatherLandmark() {
 	if l := &s.lookback; l.asked == nil && s.incarnation.Booted != 0 && s.incarnation.Booted == l.last.booted {
 		l.landmarks.add(s.landmark)
-		l.last.seen = max(l.last.seen, s.next.Applied)
+		l.last.pace.note(s.next.Applied, s.incarnation.Seen)
 	}
 }
 
@@ -91,7 +94,7 @@ func (s *Shard) lookBackAtNewRun() {
 		return
 	case current.Booted == l.last.booted:
 		s.endLookback()
-		l.last.seen = max(l.last.seen, current.Held, current.Supplied)
+		l.last.pace.note(max(current.Held, current.Supplied), current.Seen)
 		return
 	}
 	end := min(current.Start(history).Replayed, history.Shared(l.last.history))
@@ -142,9 +145,9 @@ func (ks *Keepers) takeLookback(now clock.Instant, k *Link, report *protocol.Rep
 	}
 	l.heardAt = now
 	result := origin.LookbackResult{Outcome: origin.LogUnread}
-	answered := report.LookedBack != nil && report.LookedBack.Number == l.asked.Number
-	if answered {
-		result = report.LookedBack.LookbackResult
+	answered := !report.LooksBack // It has no more to say.
+	if report.LookedBack != nil && report.LookedBack.Number == l.asked.Number {
+		answered, result = true, report.LookedBack.LookbackResult
 	}
 	k.looksBack = !answered && s.isCurrentRun(report)
 	otherMayRead := slices.ContainsFunc(ks.links, func(other *Link) bool { return other.looksBack && !other.pulse.silent })
@@ -163,22 +166,14 @@ func (ks *Keepers) takeLookback(now clock.Instant, k *Link, report *protocol.Rep
 	return false
 }
 
-// unseenAtRemoval is how much log a run may have written unseen, and still count as watched although the landmark's file is gone.
-// A recovery removes all files but its last, so this happens to an ordinary crash that comes just after the log has entered a new one.
-const unseenAtRemoval = wal.SmallestSegment
-
 // judgeLastRun ends the question about a new run. Where the log cannot be read, the node goes by having watched the last run
 // end, but only if the new one takes up the log near there.
 func (s *Shard) judgeLastRun(result origin.LookbackResult) {
 	l, g := &s.lookback, &s.next.Lineage
-	unseen := g.SwitchBytes()
-	if result.Outcome == origin.LogRemoved {
-		unseen = unseenAtRemoval
-	}
 	switch {
 	case result.Outcome == origin.LandmarkFound:
 		g.Retrace(l.last.booted, l.asked.Landmark.Through, result.Interrupted)
-	case result.Outcome == origin.LandmarkMissing, l.last.watched && l.asked.Through > l.last.seen+unseen:
+	case result.Outcome == origin.LandmarkMissing, l.last.watched && !s.endedNear(l.asked.Through, result.Outcome):
 		g.KeepOnlyRecorded()
 	}
 	s.beginLookbackRun()
@@ -190,7 +185,8 @@ func (s *Shard) beginLookbackRun() {
 	s.endLookback()
 	last := &s.lookback.last
 	followsAnother := last.followsAnother || (last.booted != 0 && last.booted != current.Booted)
-	*last = lastRun{booted: current.Booted, history: history, resumed: current.Start(history).Resumed, seen: current.Held, followsAnother: followsAnother}
+	*last = lastRun{booted: current.Booted, history: history, resumed: current.Start(history).Resumed, followsAnother: followsAnother,
+		pace: paceFrom(current.Held, current.Seen)}
 	s.lookback.landmarks = landmarks{}
 }
 

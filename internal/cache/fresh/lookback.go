@@ -60,6 +60,9 @@ func (g *Lineage) Retrace(booted origin.ServerTime, landmark, interrupted wal.LS
 	})
 }
 
+// NextFile returns where the file of the log begins that follows the one with a position.
+func (g *Lineage) NextFile(lsn wal.LSN) wal.LSN { return lsn - lsn%g.segment() + g.segment() }
+
 // Watched reports whether some node saw an earlier run give way to the next.
 func (g *Lineage) Watched(booted origin.ServerTime) bool {
 	return slices.ContainsFunc(g.runs, func(r run) bool { return r.Booted == booted && r.Watched })

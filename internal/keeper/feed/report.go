@@ -18,7 +18,7 @@ func (f *Feed) newReport(now clock.Instant, n *Node, feed *protocol.Feed, descri
 
 func (f *Feed) logIdentity(n *Node) protocol.LogIdentity {
 	id := protocol.LogIdentity{History: f.ledger.Leadership.History(), Incarnation: f.ledger.Incarnation(), Lineage: f.lineageFor(n), Overrun: f.ledger.Leadership.Overrun()}
-	id.LookedBack = n.lookback.answer
+	id.LooksBack, id.LookedBack = true, n.lookback.answer
 	id.Incarnation.Seen = n.clock.before(id.Incarnation.Seen)
 	if n.noted == origin.StampOfNotes(id.Incarnation.Notes) {
 		id.Incarnation.Notes = nil
