@@ -23,7 +23,7 @@ The first four were asked by hand of PostgreSQL 18, after a plain crash and afte
 
 ## The rule
 
-A node keeps landmarks of the run that it follows, ever fewer of the older ones. When a run has begun by recovery or promotion, keepers read the log from the last landmark before that run to its start.
+A node keeps landmarks of the run that it follows, ever fewer of the older ones, and the first. When a run has begun by recovery or promotion, keepers read the log from the last landmark before that run to its start.
 
 The landmark alone is not enough, since a copy can be from after it. But every start, stop and promotion leaves a record. So the first such record is where the old run's log ends, exactly.
 
@@ -31,8 +31,8 @@ The landmark alone is not enough, since a copy can be from after it. But every s
 | --- | --- |
 | has the landmark | up to the first start or stop after it, whether or not a node watched |
 | has another stamp there | up to its last record in the notes |
-| has lost that file | as before, if the new run began within 1 MB past where the old one was seen. Otherwise up to its last record. |
-| cannot be read, as without scouts | the same, within one file of the log |
+| has lost that file | as before, if the new run began near where the old one was seen. Otherwise up to its last record. |
+| cannot be read, as without scouts | the same |
 
 The answer is an ordinary cut of a run, which nodes and etcd already pass on, also to 0.5's nodes. `judge` gained one case, which holds a part while the answer is awaited. No case could be deleted: the last two rows still need `Watched`.
 
@@ -42,7 +42,8 @@ The same question is asked when a run answers on a new connection after half a s
 
 That would be the pure rule. Without scouts it would give `LOST` to every read past the last record, at every crash and failover.
 With scouts and PostgreSQL's default `wal_keep_size`, a recovery removes all files but its last, so it would do so whenever the log had just entered a new one.
-The two bounds are a choice. A watched crash now gives a needless alarm if the primary wrote more than they allow after its last probe, and its log cannot be read. That takes about 10 MB/s, or a switch of files in that instant.
+*Near* is a choice. It allows what the run was seen to write in its last 2 to 4 s, and 1 MB more, or a whole file more if the log was not read at all. It also allows a switch of files.
+Fixed bounds gave [needless alarms under load](bugs/crash-under-load.md), and one in only one direction [missed a loss](bugs/early-copy.md).
 
 ## Wrong guesses
 
@@ -52,8 +53,18 @@ The two bounds are a choice. A watched crash now gives a needless alarm if the p
 
 ## Cost
 
-Two brief physical connections from each keeper after a crash or a promotion, and again for nodes that ask later. A read whose token is past the last record waits for them. That was not timed on real servers.
-If no keeper answers, as 0.5's do not, it waits 2.5 s.
+Two brief physical connections from each keeper after a crash or a promotion, and again for nodes that ask later. A read whose token is past the last record waits for them. Keepers that [do not look back](bugs/silent-keeper.md) are not waited for.
+
+An independent tester (a model) sent 100 reads a second with such tokens through a quorum's failover, on a crowded machine. No read was refused or told of a loss.
+
+| The failover | Slowest read with a token | Without |
+| --- | --- | --- |
+| 0.5 | 8 ms | 8 ms |
+| With scouts | 24 ms | 37 ms |
+| Without | 37 ms | 37 ms |
+| With scouts, 150 MB into one transaction | 131 ms | 9 ms |
+
+So the wait grows with the log since the last commit, and keepers give up after 2 s.
 
 The simulator counts an alarm as needless if no shard had lost any log. Each history had 1,500 seeds from 62,000,000.
 
@@ -66,6 +77,9 @@ The simulator counts an alarm as needless if no shard had lost any log. Each his
 No seed gave a wrong read. The needless alarms rose, but the two runs are a poor comparison: new messages make a seed tell another story, other changes came between them, and the alarms of the first two rows came from only 47 seeds.
 So a build that marked each cut gave the last column. Of the five seeds that newly fail, only 62000415 does so for a look-back.
 There a replica had passed on the log of a run that no node saw, and a reader had got that position in the earlier run's name. The cut is right, and the name is not: see [U302](bugs/U302.md).
+
+The tester then ran 3,000 other seeds of random faults on one build, with the look-back on and off. 45 and 29 seeds had a needless alarm, and the stories again parted at the first question.
+Of the 45, one had a look-back's cut: 63001281, which is like 62000415. In 19 the run had had a twin, in 24 no node had seen it or its end, and one could not be replayed on the build that showed the cause.
 
 ## Tests
 

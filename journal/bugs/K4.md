@@ -13,8 +13,10 @@ Nodes run throughout. They last see run A at 500, and a session has read a commi
 
 B recovers to 600 in both, with the same notes, and a later write may have put the row's old value back. Only the log differs.
 If scouts are not allowed, or B's recovery has removed the file with 400, nodes see the same. To say `LOST` would be to say it after every such crash.
-So they keep the token if B began no more than a file past 500, or 1 MB if the file is gone. That includes a copy which ends short of 500, but past the token.
-With scouts, and a `wal_keep_size` of a few files, that leaves only a node that has no landmark from before B's start.
+So they keep the token if B began [near](../look-back.md) 500, on either side.
+With scouts, and a `wal_keep_size` of a few files, that leaves only a node that first saw A after the place where B began.
+
+A second reader (a model) found no other trace in this pair, but [a copy that ended far short of 500](early-copy.md) was kept too.
 
 The variant "without scouts, if it ends near" of the first test breaks this assumption.
 

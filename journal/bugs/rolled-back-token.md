@@ -33,6 +33,7 @@ The token, the run's name, the notes and every landmark are the same. The server
 Without scouts, or once the landmark's file is gone, the pair also holds for log that a node had applied. So it does past the segment that a node allows for.
 
 A random number in each token would tell the two tokens apart, but not which of them the surviving log has, unless the database kept every one: see [K3](K3.md).
+The WAL does keep them for a while, as a second reader (a model) noted. So the pair is a proof only where scouts cannot read the token's place. Elsewhere it is a choice: not to read the WAL for each token that a node has not seen made.
 
 ## Still open
 Writes in the new log get a needless `LOST` until it has passed that position, or the server restarts. So do the positions of `rollout`'s queries, which also name the run as the server does.
