@@ -77,7 +77,7 @@ Prisma 7.10 runs all `$transaction([...])` calls of one tick in the context of t
 
 Two guesses were wrong. The first was that only a `COMMIT` needs this, but a batch of one has no transaction. The second was that nobody else runs in that moment.
 The socket's context is that of whoever opened it, and the pool hands the connection to its next user at once. Both gave tokens to sessions that had only read.
-What remains is harmless: the tick's first caller gets the others' tokens, and so does a session that waits for a writer's promise.
+A third was that an extra token is harmless. It [carries another user's lost write](bugs/prisma-strangers.md), so now only the session in which Prisma's request resumes keeps the token.
 
 Drizzle 0.45 needs nothing. With the stream 1 s late, its update, `returning` and transaction each missed 0 of 100 own writes, and 100 of 100 unwrapped.
 

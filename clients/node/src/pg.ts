@@ -5,7 +5,7 @@
 // A session that cannot have one gets the strict part.
 
 import type { EventEmitter } from "node:events";
-import { isFromPrisma, unwatched, watchWaking } from "./prisma.js";
+import { deliverToWriter, isFromPrisma, unwatched } from "./prisma.js";
 import { current, inSession } from "./session.js";
 import { mayCommit, mayWrite } from "./statements.js";
 import type { Tokens } from "./tokens.js";
@@ -171,8 +171,8 @@ class Connection {
       const writers = this.end(statement, error ? undefined : [result ?? []].flat());
       const deliver = () => done(error, result);
       if (!writers) deliver();
-      else if (error || writers.length === 0) this.finish(config, writers, undefined, deliver);
-      else this.awaitToken((token) => this.finish(config, writers, token, deliver));
+      else if (error || writers.length === 0) this.finish(statement, writers, undefined, deliver);
+      else this.awaitToken((token) => this.finish(statement, writers, token, deliver));
     }) satisfies Callback);
     this.running++;
   }
@@ -210,15 +210,18 @@ class Connection {
     return (isFromPrisma(config) ? [session] : [...writers]).filter((tokens) => tokens !== undefined);
   }
 
-  private finish(config: Config, writers: Tokens[], token: string | undefined, deliver: () => void): void {
+  private finish({ config, session }: Statement, writers: Tokens[], token: string | undefined, deliver: () => void): void {
     const give = (tokens: Tokens) => {
-      if (token === undefined) return tokens.addStrictPart();
-      tokens.add(token);
-      this.options.grown(tokens);
+      if (token !== undefined) tokens.add(token);
+      // A pooler may have sent the token's query to another server than the one that committed.
+      if (token === undefined || this.pooled) tokens.addStrictPart();
     };
-    writers.forEach(give);
-    if (isFromPrisma(config)) watchWaking(deliver, give);
-    else deliver();
+    if (isFromPrisma(config)) return deliverToWriter(deliver, session, give, this.options.grown);
+    for (const tokens of writers) {
+      give(tokens);
+      this.options.grown(tokens);
+    }
+    deliver();
   }
 
   /** Calls back exactly once, with a token for all that this connection has committed, or with none. */
@@ -247,7 +250,6 @@ class Connection {
         this.takeToken(done);
       });
     }
-    if (this.pooled) return done(new Error("a pooler may send the next query to another server than the one that committed"));
     this.ask(this.tokenQuery, (outcome) => {
       const commitWasWeak = outcome instanceof Error && outcome.message.includes("synchronous_commit");
       if (!commitWasWeak || this.tokenQuery === DURABLE_TOKEN) return done(outcome);

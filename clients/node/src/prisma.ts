@@ -4,7 +4,9 @@
 //  2. Every statement of both reaches the driver as A's.
 //  3. B reads, with no token for its write.
 //
-// The driver cannot see B until the result of the statement that commits wakes it. So the token goes to each session which that result wakes.
+// The driver cannot see B until the result of the statement that commits wakes it. That result also wakes A, and whoever waits for B,
+// and B's token would tell them of B's lost write. So the token goes to the session in which Prisma's request resumes.
+// The others get the strict part. A writer therefore sees its write even if a release of Prisma hides which session it is.
 
 import { promiseHooks } from "node:v8";
 import { current } from "./session.js";
@@ -15,16 +17,30 @@ export function isFromPrisma({ values, rowMode, types }: { values?: unknown; row
   return rowMode === "array" && types !== undefined && values !== undefined;
 }
 
+/** The method of Prisma's RequestHandler that awaits a batch in its caller's context. Minifiers keep the names of methods. */
+const PRISMA_REQUEST = "request";
+
 let watches = 0;
 
-/** Delivers a result, and calls `woken` once for each session that settles a promise before the promise jobs have run out. */
-export function watchWaking(deliver: () => void, woken: (tokens: Tokens) => void): void {
-  const seen = new Set<Tokens>();
-  const stop = promiseHooks.onSettled(() => {
-    const tokens = current.getStore();
-    if (!tokens || seen.has(tokens)) return;
-    seen.add(tokens);
-    woken(tokens);
+/**
+ * Delivers the result of a statement that ran in the context of `first`, and may have committed. It sorts the sessions that settle
+ * a promise before the promise jobs have run out. `give` is called at once, since the writer may go on within those jobs.
+ */
+export function deliverToWriter(deliver: () => void, first: Tokens | undefined, give: (writer: Tokens) => void, done: (writer: Tokens) => void): void {
+  let writer = first;
+  const takeBack = first?.onTrial(() => give(first));
+  const seen = new Set([first]);
+  const stop = promiseHooks.onSettled(function settled() {
+    const woken = current.getStore();
+    if (seen.has(woken)) return;
+    seen.add(woken);
+    if (writer === first && callerOf(settled) === PRISMA_REQUEST) {
+      takeBack?.();
+      writer = woken;
+      if (woken) give(woken);
+    } else {
+      woken?.addStrictPart();
+    }
   }) as () => void;
   watches++;
   // A tick that a promise job asks for comes after all such jobs.
@@ -32,9 +48,24 @@ export function watchWaking(deliver: () => void, woken: (tokens: Tokens) => void
     process.nextTick(() => {
       stop();
       watches--;
+      if (writer) done(writer);
     });
   });
-  deliver();
+  current.run(first, deliver);
+}
+
+/** Returns the name of the function that called a running one. */
+function callerOf(running: () => void): string | null | undefined {
+  const saved = { prepareStackTrace: Reflect.get(Error, "prepareStackTrace") as unknown, stackTraceLimit: Error.stackTraceLimit };
+  const trace: { stack?: NodeJS.CallSite[] } = {};
+  // Reflect.set does not throw where Error is frozen.
+  Reflect.set(Error, "prepareStackTrace", (_: unknown, sites: NodeJS.CallSite[]) => sites);
+  Reflect.set(Error, "stackTraceLimit", 4);
+  Error.captureStackTrace(trace, running);
+  const sites = Array.isArray(trace.stack) ? trace.stack : [];
+  for (const [name, value] of Object.entries(saved)) Reflect.set(Error, name, value);
+  // Node calls several hooks through a function of its own.
+  return sites.find((site) => !site.getFileName()?.startsWith("node:"))?.getFunctionName();
 }
 
 /** Does something out of any watch's sight. A session that only inherits the transaction's connection has no part in it. */

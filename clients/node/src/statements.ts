@@ -2,8 +2,8 @@
 // So every statement counts as a write, unless its text plainly is none. A mistake the other way only costs a token.
 
 const readingStart = /^[\s(]*(?:select|with|values|table|show|begin|start|commit|end|rollback|abort|savepoint|release|set|reset)\b/i;
-/** Words that write, a second statement, and a call into some schema. */
-const writingSign = /\b(?:insert|update|delete|merge|into|prepared)\b|;\s*\S|\.\s*\w+\s*\(/i;
+/** Words that write or can follow a function's name, a second statement, and a call into some schema. */
+const writingSign = /\b(?:insert|update|delete|merge|into|prepared|uescape)\b|;\s*\S|\.\s*\w+\s*\(/i;
 /** The name before an opening bracket. */
 const calledName = /(?<![\w$"\u0080-\uffff])([\w$"\u0080-\uffff]+)\s*\(/g;
 

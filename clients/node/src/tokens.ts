@@ -83,6 +83,17 @@ export class Tokens {
     if (overflows) this.addStrictPart();
   }
 
+  /** Runs a change that adds parts, and returns a function that puts the strict part in their place. */
+  onTrial(change: () => void): () => void {
+    const held = new Set(this.parts.keys());
+    change();
+    const added = [...this.parts.keys()].filter((part) => !held.has(part) && !isStrictPart(part));
+    return () => {
+      for (const part of added) this.drop(part);
+      this.addStrictPart();
+    };
+  }
+
   /** Makes the next reads reflect all that has been committed so far. */
   addStrictPart(): void {
     const earlier = [...this.parts.keys()].filter(isStrictPart);

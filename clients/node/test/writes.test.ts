@@ -6,7 +6,7 @@ import { after, before, test } from "node:test";
 import { PrismaPg } from "@prisma/adapter-pg";
 import pg from "pg";
 import Cursor from "pg-cursor";
-import type { Cache } from "../src/index.js";
+import type { Cache, Session } from "../src/index.js";
 import { PrismaClient } from "./prisma/client/client.js";
 import { eventually, PUT, Sandbox, statusOf } from "./sandbox.js";
 
@@ -115,7 +115,7 @@ for (const [name, fault] of Object.entries({ dies: (stream: { destroy(): void })
 }
 
 const pgbouncer = [...(process.env.PATH ?? "").split(delimiter), "/usr/sbin"].map((dir) => join(dir, "pgbouncer")).find(existsSync);
-test("a session reads strictly behind PgBouncer in transaction mode", { skip: !pgbouncer && !process.env.CI && "pgbouncer is not installed" }, async () => {
+test("a session has a token and reads strictly behind PgBouncer in transaction mode", { skip: !pgbouncer && !process.env.CI && "pgbouncer is not installed" }, async () => {
   const { hostname, port, username, password, pathname } = new URL(box.dsn());
   const [file, database] = [join(box.dir, "pgbouncer.ini"), pathname.slice(1)];
   chmodSync(box.dir, 0o777); // PgBouncer will not run as root.
@@ -123,7 +123,9 @@ test("a session reads strictly behind PgBouncer in transaction mode", { skip: !p
   box.spawn(pgbouncer ?? "pgbouncer", ...(process.getuid?.() === 0 ? ["-u", "nobody"] : []), file);
   const pooled = cache.wrap(box.pool({ connectionString: undefined, host: box.dir, port: 6432, user: username, database }));
   await eventually("PgBouncer answers", () => pooled.query("SELECT 1").catch(() => false));
-  await seesItsWrite(STRICT, (id) => pooled.query(update(id)));
+  const both = /^f1\.0\.[^,]*,f1\.65535\.[^,]*$/;
+  await seesItsWrite(both, (id) => pooled.query(`SET synchronous_commit = off; ${update(id)}`));
+  await seesItsWrite(both, (id) => pooled.query(`RESET synchronous_commit; ${update(id)}`));
 });
 
 test("statements give the same results and errors as without the wrapper", async () => {
@@ -185,6 +187,42 @@ for (const [name, [write, read]] of Object.entries(crowds)) {
     const reader = () => cache.session(async (session) => (await read(), session));
     const sessions = await Promise.all(ids.flatMap((id) => [writer(id), reader()]));
     assert.deepEqual(sessions.flatMap((session) => (session ? [session.token] : [])), ids.map(() => ""));
+  });
+}
+
+const batches: Record<string, (id: number) => Promise<unknown>> = {
+  "batch": (id) => prisma.$transaction([prisma.trip.update(viaPrisma(id)), prisma.trip.count()]),
+  "batch of one": (id) => prisma.$transaction([prisma.trip.update(viaPrisma(id))]),
+};
+// Another user's token would tell a session of that user's lost write.
+const withoutStrictPart = ({ token }: Session) => token.split(",").filter((part) => !STRICT.test(part)).join(",");
+const beginTick = () => cache.session(async (session) => (await prisma.trip.findUnique({ where: { id: 1 } }), session));
+
+for (const [name, write] of Object.entries(batches)) {
+  test(`a reader that begins a tick gets no token of another session's Prisma ${name}`, async () => {
+    const id = await cachedTrip();
+    const [reader, writer] = await Promise.all([beginTick(), cache.session(async (session) => (await write(id), session))]);
+    assert.equal(withoutStrictPart(reader), "");
+    assert.match(writer.token, REAL);
+  });
+
+  test(`a reader that begins a tick gets no token of a Prisma ${name} that has no session`, async () => {
+    const id = await cachedTrip();
+    const [reader] = await Promise.all([beginTick(), write(id)]);
+    assert.equal(withoutStrictPart(reader), "");
+  });
+}
+
+for (const [name, write] of Object.entries({ ...batches, update: (id: number) => prisma.trip.update(viaPrisma(id)).then() })) {
+  test(`a session that waits for its turn behind a Prisma ${name} leaves the token to the writer`, async () => {
+    const id = await cachedTrip();
+    let writing: Promise<unknown> | undefined;
+    const [writer, waiter] = await Promise.all([
+      cache.session(async (session) => (await (writing = write(id)), session)),
+      cache.session(async (session) => (await writing, session)),
+    ]);
+    assert.equal(withoutStrictPart(waiter), "");
+    assert.match(writer.token, REAL);
   });
 }
 

@@ -252,7 +252,7 @@ PGBOUNCER = shutil.which("pgbouncer", path=os.environ["PATH"] + ":/usr/sbin")
 
 
 @pytest.mark.skipif(not PGBOUNCER and not os.environ.get("CI"), reason="pgbouncer is not installed")
-def test_a_session_reads_strictly_behind_pgbouncer(box: Sandbox, cache: freshet.Cache, trip: int) -> None:
+def test_behind_pgbouncer_a_session_has_a_token_and_is_strict(box: Sandbox, cache: freshet.Cache, trip: int) -> None:
     server = psycopg.conninfo.conninfo_to_dict(box.dsn())
     target = " ".join(f"{name}={server[name]}" for name in ["host", "port", "user", "password"] if name in server)
     settings = f"pool_mode = transaction\nauth_type = any\nunix_socket_dir = {box.dir}"
@@ -267,8 +267,9 @@ def test_a_session_reads_strictly_behind_pgbouncer(box: Sandbox, cache: freshet.
 
     with cache.session() as session:
         with cache.wrap(eventually("PgBouncer answers", pooled)) as db:
+            db.execute("SET LOCAL synchronous_commit = off")
             db.execute(PUT, [trip, "new"])
-        assert kinds(session.token) == {"strict"}
+        assert kinds(session.token) == {"token", "strict"}
         assert status_of(cache, trip) == "new"
 
 

@@ -294,8 +294,6 @@ class _Watch:
             pipeline._exit = lambda _: None
         if self._pooled is None:  # A pooler makes up the process id that it tells its clients.
             self._pooled = (yield from self._ask(_BACKEND_PID)) != str(self._pgconn.backend_pid)
-        if self._pooled:
-            raise _NoTokenError("a pooler may send the next query to another server than the one that committed")
         self._wait_was_cancelled = False
         try:
             token = yield from self._ask(self._token_query)
@@ -307,6 +305,8 @@ class _Watch:
         if self._wait_was_cancelled:
             raise _NoTokenError("the wait for a replica was cancelled")
         self._give(token)
+        if self._pooled:  # It may have sent the token's query to another server than the one that committed.
+            self._give(None)
 
     def _ask(self, query: bytes) -> PQGen[str]:
         """Runs a query of our own, which has one value."""

@@ -12,8 +12,8 @@ _reading_start = re.compile(
     r"[\s(]*(?:select|with|values|table|show|begin|start|commit|end|rollback|abort|savepoint|release|set|reset)\b",
     _FLAGS,
 )
-_writing_sign = re.compile(r"\b(?:insert|update|delete|merge|into|prepared)\b|;\s*\S|\.\s*\w+\s*\(", _FLAGS)
-"""Words that write, a second statement, and a call into some schema."""
+_writing_sign = re.compile(r"\b(?:insert|update|delete|merge|into|prepared|uescape)\b|;\s*\S|\.\s*\w+\s*\(", _FLAGS)
+"""Words that write or can follow a function's name, a second statement, and a call into some schema."""
 _called_name = re.compile(rf"(?<!{_NAME})({_NAME}+)\s*\(", _FLAGS)
 _comment = re.compile(r"--|/\*")
 _committing_word = re.compile(r"\b(?:commit|end)\b", _FLAGS)
