@@ -7,7 +7,7 @@
 import type { EventEmitter } from "node:events";
 import { deliverToWriter, isFromPrisma, unwatched } from "./prisma.js";
 import { current, inSession } from "./session.js";
-import { mayCommit, mayWrite } from "./statements.js";
+import { mayBegin, mayCommit, mayWrite } from "./statements.js";
 import type { Tokens } from "./tokens.js";
 
 const TOKEN = "SELECT freshet.token()";
@@ -199,7 +199,11 @@ class Connection {
     statement.ended = true;
     this.running--;
     const { config, session } = statement;
-    // An error comes before its ReadyForQuery, and a result just after.
+    // An error of the driver's own has no ReadyForQuery to come, which would end its session's time as a writer.
+    const failedAlone = !results && !this.inTransaction && !mayBegin(config.text);
+    if (failedAlone) return mayWrite(config.text) ? [session].filter((tokens) => tokens !== undefined) : undefined;
+
+    // The server's error comes before its ReadyForQuery, and a result just after.
     const writers = results && !this.inTransaction ? this.lastWriters : this.writers;
     if (mayWrite(config.text)) writers.add(session);
 

@@ -24,3 +24,4 @@ export function mayWrite(sql: string | undefined): boolean {
 }
 
 export const mayCommit = (sql: string | undefined): boolean => sql === undefined || /\b(?:commit|end)\b/i.test(sql);
+export const mayBegin = (sql: string | undefined): boolean => sql === undefined || /\b(?:begin|start)\b/i.test(sql);

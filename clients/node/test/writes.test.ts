@@ -229,6 +229,28 @@ for (const [name, write] of Object.entries({ ...batches, update: (id: number) =>
 test("a session sees a Prisma batch that ran in no session's context", () =>
   seesItsWrite(STRICT, (id) => Promise.all([outside(() => prisma.trip.findUnique({ where: { id } }).then()), prisma.$transaction([prisma.trip.update(viaPrisma(id))])])));
 
+test("a session whose statement failed in the driver gets no token of the connection's next user", async () => {
+  const single = cache.wrap(box.pool({ max: 1 }));
+  const text = `${update(await cachedTrip())} RETURNING id`;
+  const types = { getTypeParser: () => () => assert.fail("unreadable") };
+  for (const config of [{ text, types }, { text, values: "no array" as unknown as [] }]) {
+    const client = await single.connect();
+    const failed = await cache.session(async (session) => (await assert.rejects(client.query(config)), session));
+    client.release();
+    await cache.session(() => single.query(text));
+    assert.match(failed.token, STRICT);
+  }
+});
+
+test("a session sees a write whose script began a transaction and then failed", () =>
+  seesItsWrite(/f1\.0\./, async (id) => {
+    const client = await pool.connect();
+    await assert.rejects(client.query(`BEGIN; ${update(id)}; SAVEPOINT a; SELECT 1 / 0`));
+    await client.query("ROLLBACK TO a");
+    await client.query("COMMIT");
+    client.release();
+  }));
+
 test("a connection's events do not belong to the session that opened it", async () => {
   const fresh = cache.wrap(box.pool());
   const client = await cache.session(() => fresh.connect());
