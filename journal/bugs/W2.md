@@ -17,3 +17,6 @@ None known.
 
 ## Test
 `TestAMultiGetDoesNotLowerTheSession`, which is the tester's case. The simulator fails with the flaw `replace`.
+
+Since [covered-read](covered-read.md), a node adds a part for the row in that history, so the client's rule alone no longer decides it: 2,000 seeds passed without that rule.
+The rule stays for nodes of release 0.5, and `TestAnAnswerDoesNotLowerWhatAnotherReadReliedOn` fails without it. The flaw now removes both.

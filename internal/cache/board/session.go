@@ -96,7 +96,8 @@ func Remembers(parts []token.Part, seen *token.Part, version wal.LSN) bool {
 		p := &parts[i]
 		sameShard := p.Shard == seen.Shard && p.Badge == seen.Badge && p.Epoch >= seen.Epoch
 		sameLog := p.Incarnation == seen.Incarnation && p.Position.Timeline == seen.Position.Timeline
-		if sameShard && sameLog && p.Seen() && p.Position.LSN >= version && (len(p.Key) == 0 || bytes.Equal(p.Key, seen.Key)) {
+		counts := p.Seen() || (flaw.On(flaw.Replace) && p.Exact)
+		if sameShard && sameLog && counts && p.Position.LSN >= version && (len(p.Key) == 0 || bytes.Equal(p.Key, seen.Key)) {
 			return true
 		}
 	}

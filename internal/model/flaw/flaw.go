@@ -35,7 +35,7 @@ const (
 	Excuse       Flaw = "excuse"       // every fork is taken for a failover under a quorum
 	Accounts     Flaw = "accounts"     // nodes ignore what etcd has of earlier runs of a primary
 	Hearsay      Flaw = "hearsay"      // nodes do not tell each other of earlier runs of a primary
-	Replace      Flaw = "replace"      // an answer that leaves its token as it was does not renew it
+	Replace      Flaw = "replace"      // an answer under a writer's part leaves its token as it was, and so does not renew it
 	Continuity   Flaw = "continuity"   // a restarted primary is taken to continue the log with no replica to show it
 	MovedLoss    Flaw = "moved-loss"   // a moved key is served with no news of the shard that it left
 	TableCutoff  Flaw = "table-cutoff" // a table's entries outlive a change to the whole table
