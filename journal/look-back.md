@@ -78,8 +78,15 @@ No seed gave a wrong read. The needless alarms rose, but the two runs are a poor
 So a build that marked each cut gave the last column. Of the five seeds that newly fail, only 62000415 does so for a look-back.
 There a replica had passed on the log of a run that no node saw, and a reader had got that position in the earlier run's name. The cut is right, and the name is not: see [U302](bugs/U302.md).
 
-The tester then ran 3,000 other seeds of random faults on one build, with the look-back on and off. 45 and 29 seeds had a needless alarm, and the stories again parted at the first question.
-Of the 45, one had a look-back's cut: 63001281, which is like 62000415. In 19 the run had had a twin, in 24 no node had seen it or its end, and one could not be replayed on the build that showed the cause.
+The tester then ran other seeds, from 63,000,001, on one build with the look-back on and off. The stories again part at the first question.
+
+| History | Seeds | With a needless alarm, on and off | That the judge fails |
+| --- | --- | --- | --- |
+| Random faults | 3,000 | 45, 29 | 1, 0 |
+| Random promotions | 3,000 | 32, 26 | 0, 1 |
+| Clean stops | 1,280 | 105, 110 | 2, 2 |
+
+So the rise in failing seeds did not recur. Of the 45 with an alarm, one had a look-back's cut: 63001281, which is like 62000415. In 19 the run had had a twin, in 24 no node had seen it or its end, and one could not be replayed on the build that showed the cause.
 
 ## Tests
 
