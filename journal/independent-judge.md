@@ -61,3 +61,18 @@ Two directed tests had no needless alarm when we measured, and 1 and 9 after the
 
 We first took `Unwatched` to need a node that was killed, paused or cut off from its peers. The suite had alarms outside that. In one, a primary restarted and was replaced 0.7 s later with no node away.
 In another, nodes were cut off only from members. The old judge had passed both.
+
+## A second reading
+
+An independent reviewer (a model) ran both judges on one tier. The old judge passed all 44 tests with a budget for `Unwatched`, so those budgets hide nothing that it forbade.
+The reviewer then planted false alarms, and ran `TestRestartsLoseNothing` and `TestKeepersThatDifferOnAPromotionMakeNoRestoreOfARestart`:
+
+| Planted | Old judge | New judge |
+| --- | --- | --- |
+| One look in 400 calls a recorded part of an earlier run lost | Both fail | Both fail, at single alarms |
+| The same for a part with no record | Both fail | Both fail, the second only by its budget: 13 against 6 |
+| No `rehearTime` (only the second test was run) | One seed fails | 12 against 6 |
+| `goBack` never takes the old primary for intact (likewise) | Passes | Passes, with the same 5 alarms in 500 seeds as without the flaw |
+
+So a rare false alarm for a token with no record can now fit in a budget, and that history no longer tests the rule in `goBack`.
+The larger counts are not new. Release 0.5 has 453 alarms in the two histories of an old promotion, 5 in the first test, and 3 in 500 seeds of the second.

@@ -22,6 +22,7 @@ The node still drops the shard's rows when it goes back.
 
 ## Test
 `TestAPromotionThatTakesNoWritesIsNoLossUnderADoubtedRecord` and `TestKeepersThatDifferOnAPromotionMakeNoRestoreOfARestart` fail without their fixes.
+The second has since come to pass without its fix: see [the second reading of the judge](../independent-judge.md#a-second-reading).
 
 ## Two more
 

@@ -165,7 +165,7 @@ var restarts = Scenario{"restarts", writing(everyKind...), func(w *World) {
 	w.playFaults(slices.Concat(nodeFaults, networkFaults, slices.Repeat([]faultKind{restart}, 8)), 500*ms, 5*second)
 }}
 
-// Nothing is lost here, so the checker fails any read that is told so.
+// Nothing is lost here, so every alarm is needless. The budget allows a few, for tokens with no record after a restart that nodes may have missed.
 func TestRestartsLoseNothing(t *testing.T) {
 	t.Parallel()
 	keepsPromises(t, restarts, 200)
