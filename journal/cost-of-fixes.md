@@ -65,3 +65,21 @@ e1e8f7cc was slower here than above, so compare these only with each other.
 | Runs that met the file's limits on latency | 0 | 0 |
 
 Each new run refused a little more than each old one, during the lag. The cause was not traced.
+
+## `tramline-faults.yaml`, for the look-back, the receipts and the home slots
+
+These fixes were timed only together. No run had a violation.
+
+| | 43ec454a | 7cea7457 |
+| --- | --- | --- |
+| Absorbed, % | 98.56, 98.54, 98.54 | 98.56, 98.54, 98.56 |
+| Refused, % | 0.299, 0.316, 0.300 | 0.296, 0.311, 0.294 |
+| p50 of the whole run, ms | 1.22, 1.19, 1.22 | 1.35, 1.17, 1.22 |
+| p99 before the first fault, ms | 10.56, 10.11, 7.97 | 10.62, 8.45, 10.37 |
+| Nodes' CPU, s | 198, 185, 186 | 192, 187, 193 |
+| `lost_s` of the failover | 0.205, 0.073, 0.119 | 0.147, 0.071, 0.167 |
+| `lost_s` of the lag | 2.67, 2.49, 2.74 | 2.75, 2.63, 2.64 |
+| `lost_s` of the lost node | 0.106, 0.076, 0.047 | 0.139, 0.114, 0.180 |
+| Runs that met the file's limits on latency | 0 | 0 |
+
+The lost node cost more in each new run than in any old one, though it refused no read. With a p99 of about 10 ms, that figure mostly counts the calm tail, and earlier builds ranged from 0.06 to 0.23. The cause was not traced.

@@ -26,18 +26,18 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 
 | Kind | Bugs |
 | --- | --- |
-| [Wrong answers, and gaps that could lead to one](#wrong-answers-and-gaps-that-could-lead-to-one) | 201 |
-| [A lost write went unreported](#a-lost-write-went-unreported) | 86 |
-| [Moves and migrations let rows escape](#moves-and-migrations-let-rows-escape) | 40 |
-| [A write that survived was reported lost](#a-write-that-survived-was-reported-lost) | 62 |
-| [Clients, cookies and decoding](#clients-cookies-and-decoding) | 66 |
+| [Wrong answers, and gaps that could lead to one](#wrong-answers-and-gaps-that-could-lead-to-one) | 211 |
+| [A lost write went unreported](#a-lost-write-went-unreported) | 88 |
+| [Moves and migrations let rows escape](#moves-and-migrations-let-rows-escape) | 43 |
+| [A write that survived was reported lost](#a-write-that-survived-was-reported-lost) | 63 |
+| [Clients, cookies and decoding](#clients-cookies-and-decoding) | 67 |
 | [Rights and secrets](#rights-and-secrets) | 29 |
 | [Writes, migrations or restores were blocked](#writes-migrations-or-restores-were-blocked) | 35 |
-| [Needless refusals, delays and refills](#needless-refusals-delays-and-refills) | 181 |
-| [Memory, connections and load on the database](#memory-connections-and-load-on-the-database) | 62 |
-| [Settings, marks and membership](#settings-marks-and-membership) | 37 |
-| [Misleading messages and docs](#misleading-messages-and-docs) | 49 |
-| [Tests and rigs](#tests-and-rigs) | 28 |
+| [Needless refusals, delays and refills](#needless-refusals-delays-and-refills) | 188 |
+| [Memory, connections and load on the database](#memory-connections-and-load-on-the-database) | 63 |
+| [Settings, marks and membership](#settings-marks-and-membership) | 39 |
+| [Misleading messages and docs](#misleading-messages-and-docs) | 52 |
+| [Tests and rigs](#tests-and-rigs) | 30 |
 
 ### Wrong answers, and gaps that could lead to one
 
@@ -52,6 +52,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [C206](C206.md): A new process sent sessions back to a late replica
 - [C209](C209.md): Another store's part kept a user on Freshet
 - [C214](C214.md): A query showed a commit that Freshet then withheld
+- [covered-read](covered-read.md): Under `rollout`, a query went back behind a plain read that followed a write
 - [D12](D12.md): A session could go back after reading an asynchronous commit
 - [D201](D201.md): A strict read went backwards after a replica had reconnected
 - [D203](D203.md): A mark admitted a second writer
@@ -61,16 +62,19 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [E14](E14.md): A filling client's row was never checked
 - [early-row](early-row.md): A row was served before the synchronous replica had it
 - [emptied-list](emptied-list.md): A strict read missed a write just after the list of standbys was emptied
-- [empty-list](empty-list.md): An empty list is judged stale
+- [empty-list](empty-list.md): A replica of a hidden twin vouched for the primary's log
 - [extension-schema](extension-schema.md): ALTER EXTENSION SET SCHEMA gave a table a cached name unseen
 - [F140](F140.md): A negation in `where` was read as its opposite
 - [F148](F148.md): A page in another site's frame missed its own writes
+- [F150](F150.md): A tool that syncs the schema dropped Freshet's tables
+- [F153](F153.md): A setting with no value took its default
 - [fill-under-old-key](fill-under-old-key.md): Just after a primary key changed, a read was answered by the old key
 - [H409](H409.md): After a restore to before a failover, a strict read went back
 - [H503](H503.md): After its clock was set back, a replica's crash went unseen
 - [H509](H509.md): A side copy whose clock had been set back passed for a failover
 - [half-received](half-received.md): A row was served whose commit the synchronous replica had only begun to receive
 - [half-shown-ddl](half-shown-ddl.md): A lone primary's stream left out writes behind DDL that was logged but did not show
+- [hasty-store](hasty-store.md): One node with another store's file took the cluster over when all restarted at once
 - [housekeeping](housekeeping.md): A deposed primary's `ANALYZE` passes for a write
 - [J205](J205.md): Patroni's callback named a deposed primary
 - [J206](J206.md): A roll replaced every pod, though none could log in
@@ -88,6 +92,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [L311](L311.md): A table's second name served the rows that a move had left behind
 - [late-currency](late-currency.md): A change of a role's or the database's `lc_monetary` went unnoticed
 - [left-address](left-address.md): A server that a lone `url` had left was admitted
+- [left-unlisted](left-unlisted.md): An ordinary new partition left its table read from the database for good
 - [login-trigger](login-trigger.md): A login trigger changed streamed rows, or kept Freshet out
 - [long-statement](long-statement.md): A batch job kept sessions from leaving Freshet
 - [M201](M201.md): A former primary's restart ended a record's doubt
@@ -132,6 +137,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [N702](N702.md): A query of the primary left no note beside a new session's first
 - [N704](N704.md): After a failed pipeline, Predis 1.1 gave each key another key's row (a defect of Predis)
 - [N706](N706.md): A page's `fetch` to a sibling host missed its own write
+- [new-keeper-doubt](new-keeper-doubt.md): Without a superuser's set-up, each new keeper went without the quorum until the next checkpoint
 - [O202](O202.md): A failover during a move to another etcd gave stale reads without end
 - [O208](O208.md): A restored shard served a bucket's outdated rows
 - [odd-databases](odd-databases.md): Four states of a database that Freshet did not expect
@@ -142,6 +148,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [P201](P201.md): A subscriber with a member's name acknowledged commits unseen
 - [P205](P205.md): A clone with the name of a cascading member acknowledged commits unseen
 - [P206](P206.md): Under a second login, no failover was admitted
+- [pooled-packages](pooled-packages.md): Behind a pooler, the packages asked for no token
 - [prepared-fork](prepared-fork.md): A prepared commit on a promotion that was passed over was missing from reads
 - [Q202](Q202.md): A list broke ties in another order than PostgreSQL
 - [Q203](Q203.md): Rows read as absent after a routing label was renamed
@@ -152,7 +159,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [same-timeline](same-timeline.md): A silent member is started as a primary with no promotion
 - [scout-currency](scout-currency.md): A scout, or one keeper's stream, overlooked all writes to a table with a `money` column
 - [server-currency](server-currency.md): A change of the server's `lc_monetary` went unnoticed
-- [set-back-reload](set-back-reload.md): After a primary's clock was set back, a reload passed for none (partly open)
+- [set-back-reload](set-back-reload.md): After a primary's clock was set back, a reload passed for none
 - [shortened-response](shortened-response.md): A shortened response let an overlapping one lower its position
 - [silent-writer](silent-writer.md): A primary that takes writes out of the keepers' reach passes for dead (assumed)
 - [stale-catalog](stale-catalog.md): A migration above read committed went by an old catalog
@@ -200,6 +207,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [UD4](UD4.md): A strict read saw a commit that the synchronous replica had half received
 - [UE1](UE1.md): A write that commits while its bucket's release is running reads as absent
 - [UE2](UE2.md): A session went back behind a row once the last replica was removed
+- [uescape-call](uescape-call.md): A call spelled with UESCAPE counted as a read
 - [UG1](UG1.md): A keeper that was paused did not learn of a standby that the other saw leave
 - [UJ1](UJ1.md): A column that took a cached column's name could not be read
 - [UK1](UK1.md): A replica that was removed and promoted at once went unnoticed
@@ -211,6 +219,8 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [UN2](UN2.md): Restarted nodes passed over a seized shard's write just after its removal
 - [undoing-mark](undoing-mark.md): A mark brings a deposed primary back, though a later one has been promoted
 - [unflushed-fill](unflushed-fill.md): A fill of a commit that a crash discarded is served
+- [unproved-successor](unproved-successor.md): `rollout.GetOn` read a deposed primary while its successor was down
+- [unsatisfied-list](unsatisfied-list.md): Under `*` or a weak default, a row was served that no standby had
 - [unseen-restore](unseen-restore.md): Replicas vouched for log that a restore out of the keepers' sight had discarded
 - [unseen-upstream](unseen-upstream.md): A cascading replica was verified by log that a restore had discarded
 - [UO1](UO1.md): A half-received commit that was replayed from an archive sent sessions backwards
@@ -250,25 +260,27 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [D202](D202.md): No LOST for a reader after an undone failover
 - [D208](D208.md): No LOST after a restore and a restart that no node saw
 - [D209](D209.md): No LOST for a write on a twin that no keeper saw
+- [early-copy](early-copy.md): No `LOST` after a copy from early in the run
+- [garbled-receipts](garbled-receipts.md): A job that altered the receipts hid a lost write
 - [H402](H402.md): A crash made a node forget a restore
 - [H403](H403.md): A backend's crash hid a dump's restore
 - [H404](H404.md): A missing note was not held against a known run
 - [H405](H405.md): A write that a silent member's clone had acknowledged was lost with no `LOST`
 - [H407](H407.md): A new node missed the restore of an earlier run's dump
 - [H410](H410.md): A reader got no `LOST` where the row's writer did
-- [H502](H502.md): No `LOST` after a reset of the log that no node saw (open where its file cannot be read)
+- [H502](H502.md): No `LOST` after a reset of the log that no node saw (an assumption where its file cannot be read)
 - [H504](H504.md): A table's restore silently discarded writes that a move had brought
 - [H508](H508.md): A seizure was forgotten once its bucket had moved on
-- [H510](H510.md): No `LOST` for a database that was replaced while no node ran (open for a new server or name with no etcd)
+- [H510](H510.md): No `LOST` for a database that was replaced while no node ran (the rest is assumed)
 - [H601](H601.md): No `LOST` for a read from a run that wrote nothing
 - [H602](H602.md): A reset of the statistics hid a restore
-- [H701](H701.md): A write after a dump's restore hid an earlier one's loss (partly open)
+- [H701](H701.md): A write after a dump's restore hid an earlier one's loss
 - [H702](H702.md): A later write on the former shard hid a seizure
 - [H703](H703.md): A read of another key took a seized write out of the token
 - [H704](H704.md): No `LOST` after all shards were restored to before a bucket's first move
 - [H707](H707.md): A seizure that a restore had undone hid a later one
 - [K3](K3.md): A restore or a rollback can go unseen (a token's `LOST` is open)
-- [K4](K4.md): A lost write can get no LOST (partly open)
+- [K4](K4.md): A lost write can get no LOST (an assumption where the log cannot be read)
 - [L302](L302.md): A restored shard's writes to a moved bucket vanished with no LOST
 - [L303](L303.md): No LOST after an older copy was upgraded
 - [list-change](list-change.md): A commit just after a change of `synchronous_standby_names` could be taken back with no `LOST`
@@ -294,7 +306,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [reset-log](reset-log.md): No LOST after pg_resetwal had discarded a write
 - [returned-bucket](returned-bucket.md): `rollout` missed a seizure once the bucket had come back
 - [rewound-twin](rewound-twin.md): A twin's lost write gets no `LOST` if that server leads again
-- [rolled-back-token](rolled-back-token.md): No `LOST` after a rollback with memory (open for readers, and if no node saw it)
+- [rolled-back-token](rolled-back-token.md): No `LOST` after a rollback with memory (an assumption if no node can see it)
 - [same-number](same-number.md): A write on another timeline with the same number got no `LOST`
 - [seized-back](seized-back.md): A later seizure hid an earlier one
 - [TC7](TC7.md): No `LOST` when a take was undone and the move then abandoned
@@ -319,7 +331,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [UP2](UP2.md): A reader got no LOST after a restore, if the log was last seen at a segment's end
 - [V401](V401.md): A record that came by a dump hid a loss
 - [V403](V403.md): A dump's note hid the loss of a recorded token
-- [V406](V406.md): One table's restore was silent in three set-ups (open during the restore)
+- [V406](V406.md): One table's restore was silent in three set-ups (the rest is assumed)
 - [V601](V601.md): A dump that followed a rename in one transaction gave no LOST
 - [V703](V703.md): An undone seizure hid a real one once the bucket was back
 - [W6](W6.md): LOST comes on another key than the one that lost its write (partly open)
@@ -340,6 +352,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [L306](L306.md): An earlier set-up reopened released buckets, and a write was lost
 - [L307](L307.md): A shard that was rebuilt from its schema claimed buckets that it had given away
 - [L310](L310.md): A shard that was checked under another routing counted as checked
+- [late-token](late-token.md): A token with no key, asked for after its bucket's release
 - [M204](M204.md): A failover undid a release that had given its receipt
 - [N1](N1.md): A migration that wrote rows and then altered the table left them cached as they were in mid-transaction
 - [N34](N34.md): `release` trusted a declared quorum
@@ -365,8 +378,10 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [UH3](UH3.md): Dropping a typed table's key attribute left it published
 - [UM7](UM7.md): Two migrations escaped the event trigger
 - [uncached-column-in-a-move](uncached-column-in-a-move.md): A take accepted a copy that lacked a write to a column that is not cached
+- [unlisted-after-rollback](unlisted-after-rollback.md): A partition that is added beside a migration which rolls back keeps its table read from the database
 - [unraised-format](unraised-format.md): Two releases judged shared memory by different rules, under one format
 - [unread-rewrite](unread-rewrite.md): Two migrations changed rows' buckets unchecked
+- [unready-fleet](unready-fleet.md): Nodes that started beside an open write transaction served reads, and were not ready
 - [unseen-detach](unseen-detach.md): A partition that was detached unseen took writes to released buckets
 - [UR1](UR1.md): A row written during a release hid behind one update, if the node heard of the release first
 - [V302](V302.md): Another earlier set-up still reopened released buckets
@@ -377,6 +392,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 
 ### A write that survived was reported lost
 
+- [crash-under-load](crash-under-load.md): `LOST` after an ordinary crash during a bulk load
 - [doubted-promotion](doubted-promotion.md): A false `LOST` after a promotion and a restart that one keeper missed
 - [earlier-epoch](earlier-epoch.md): An ordinary move gave `LOST`
 - [false-lost](false-lost.md): A failover that lost nothing gives `LOST` (open)
@@ -412,7 +428,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [TT4](TT4.md): With another size of WAL segment, a restart or an upgrade gave a false `LOST`
 - [TT5](TT5.md): A node that misses the rollback of an upgrade reports older writes lost
 - [U302](U302.md): `LOST` after plain restarts (open for tokens with no record)
-- [U602](U602.md): A quorum's failover gives readers `LOST` if both keepers die in it (open)
+- [U602](U602.md): A quorum's failover gives readers `LOST` if both keepers die in it (open without scouts)
 - [U701](U701.md): A table that is renamed into place while unfit passes for restored
 - [UC3](UC3.md): False LOST for a store that a shard's URL had once led to (open)
 - [UC5](UC5.md): False LOST after a new shard took a removed one's number
@@ -493,6 +509,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [UH2](UH2.md): A JSON string was read as base64 into a slice of a named `uint8`
 - [UJ3](UJ3.md): `Decode` gave wrong fields for three shapes of struct
 - [UM6](UM6.md): `Decode` gave an overridden field a column that it did not name
+- [uncached-greeting](uncached-greeting.md): The cookie `freshet_jar` kept a shared cache empty
 - [UP3](UP3.md): `Decode` gave a composite to `UnmarshalJSON` when a `json` tag fitted another member
 - [UP4](UP4.md): `CommitSQL` could outlast its context
 - [UR3](UR3.md): `Decode` weighed an embedded field against only one outer field
@@ -595,6 +612,9 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [E301](E301.md): A list over many partitions was never served
 - [E302](E302.md): One multi-get of large rows made keepers hang up on healthy nodes
 - [etcd-election](etcd-election.md): Misses wait for etcd's election when a member is lost too (open)
+- [F145](F145.md): A margin on every sequence stopped a shard's reads for good
+- [F146](F146.md): An application's event trigger failed migrations of cached tables
+- [F147](F147.md): Beside `auth_delay`, a change of password stopped a lone server's misses
 - [H6](H6.md): An overloaded node answered nothing
 - [H10](H10.md): One long token stalled a client, and a foreign part never left its session
 - [H401](H401.md): An `ANALYZE` on a deposed primary still stopped the shard
@@ -618,6 +638,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [late-holder](late-holder.md): A node joined without the copies of a holder whose feed was late
 - [late-recovery](late-recovery.md): A fill was turned away just after its table had recovered
 - [lingering-name](lingering-name.md): A replica's lost connection voided the quorum
+- [lingering-writer](lingering-writer.md): A session whose statement failed in node-postgres got the next user's token
 - [lone-scout](lone-scout.md): A shard with no replica got no scout for late decoding
 - [lost-release](lost-release.md): A bucket is refused when it returns to a shard that lost a release (open)
 - [mixed-fingerprints](mixed-fingerprints.md): Keepers of two releases gave one catalog two fingerprints
@@ -642,6 +663,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [P208](P208.md): An old primary that merely started again stopped all reads
 - [pending-list](pending-list.md): A quorum was believed before commits waited for it
 - [postponed-beat](postponed-beat.md): A fill fails on a connection that its member has ended as idle
+- [prisma-strangers](prisma-strangers.md): Under Prisma, a session got another user's token
 - [Q204](Q204.md): Another table's writes emptied a partitioned table
 - [Q209](Q209.md): Two harmless migrations dropped every row
 - [R4](R4.md): Restarts beside an open transaction left a shard with no stream
@@ -661,10 +683,12 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [repeated-piece](repeated-piece.md): A node that changes streams can ask for a piece of the feed again (open)
 - [replica-address](replica-address.md): A replica's address that moved to another server was not followed
 - [restore-during-join](restore-during-join.md): A node never joined if etcd was emptied or restored as it started
+- [revived-cluster](revived-cluster.md): A stopped cluster that came back admitted a primary behind its successor's back
 - [role-timeout](role-timeout.md): A role's or the database's `transaction_timeout` ended streams
 - [S202](S202.md): A restart after ADD COLUMN refilled every row
 - [S205](S205.md): A busy client sent half of its reads out of its zone
 - [scout-patience](scout-patience.md): A node waits 8 s for a scout that says nothing (open)
+- [silent-keeper](silent-keeper.md): Reads waited 2.5 s at a failover during an upgrade
 - [slow-fingerprint](slow-fingerprint.md): A probe waits for a walk of all partitions
 - [TB9](TB9.md): Adding a nullable `money` column dropped all of the table's entries
 - [TC8](TC8.md): A rollout never took effect if etcd lost its data half way
@@ -772,6 +796,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [D204](D204.md): Two keepers spent the whole limit behind one address
 - [E303](E303.md): The monitor spent over a quarter of the origin limit
 - [E304](E304.md): Scouts' reports hung a node for every shard
+- [F149](F149.md): A tracer's comment cost a token its record
 - [frozen-slot](frozen-slot.md): On PostgreSQL 16, a replica can keep a frozen node's unfinished slot
 - [H1](H1.md): A frozen node held a table lock and a slot
 - [H2](H2.md): Go clients and dead nodes used up a replica's connections
@@ -834,6 +859,8 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [CI8](CI8.md): A rollout beside an open transaction left both streams on one member
 - [CI13](CI13.md): A second process took the name of a node that was slow to object
 - [CI15](CI15.md): A node took etcd's loss of its data for its own removal
+- [extra-beat](extra-beat.md): A slow prober could vouch for a reload for which it had no evidence
+- [forgotten-home](forgotten-home.md): After a power cut, over 16 nodes took their own slots for another cluster's
 - [J203](J203.md): A mark ended when its member restarted
 - [J212](J212.md): A reload took a certificate that nobody trusted
 - [N39](N39.md): After etcd had been restored, an unedited file undid a change
@@ -880,12 +907,15 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [CI11](CI11.md): A silent keeper's last problem hid the real reason for a refusal
 - [closed-unsaid](closed-unsaid.md): Status said that all was well while a move's close stopped writes
 - [D206](D206.md): The manual said that a refused look-up may scan
+- [F151](F151.md): Once Freshet's functions had another owner, writes failed and `doctor` found nothing
 - [G305](G305.md): `Stats` left out reads that failed at once
+- [left-slot](left-slot.md): Removing Freshet by the manual left a replication slot on each member
 - [libpq-parameters](libpq-parameters.md): A URL that `psql` accepts passed `--check`, and then could not connect
 - [N62](N62.md): `doctor` ignored marks
 - [N63](N63.md): `doctor` missed an unlisted standby that follows a replica
 - [N507](N507.md): The manual's `COMMIT;` ended psycopg2's transactions
 - [N606](N606.md): The manual's write in one round trip got a token with no record
+- [planned-identity](planned-identity.md): The plan's advice let a harmless migration stop a table's reads
 - [R401](R401.md): The manual's change of the nodes' role refused every read
 - [R609](R609.md): The manual had no way to restore a partition from before a move
 - [take-advice](take-advice.md): A failed take advised a copy that would lose writes
@@ -939,9 +969,11 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [CI-crowd](CI-crowd.md): Eight tests failed on a crowded machine, and two old failures did not repeat
 - [CI-first-probe](CI-first-probe.md): A test's write waited for a first probe as well as its admission
 - [CI-first-source](CI-first-source.md): Six tests needed a lone node to choose the replica's stream
+- [CI-late-callback](CI-late-callback.md): A late callback renewed the mark that a test had voided
 - [CI-piles](CI-piles.md): A test of cookies got the positions of another test
 - [CI-probers](CI-probers.md): The tests of probes lost their sessions when they were slow
 - [CI-silent-successor](CI-silent-successor.md): A test had 2 s to kill a primary
+- [CI-spied-clock](CI-spied-clock.md): A test of the Node.js package took a fake node's reply for a read
 - [empty-limit](empty-limit.md): A workload's limit with no value was dropped
 - [K11](K11.md): Fault tests that failed, and were left or eased
 - [K13](K13.md): Five tests failed beside 48 busy loops
