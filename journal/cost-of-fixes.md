@@ -83,3 +83,16 @@ These fixes were timed only together. No run had a violation.
 | Runs that met the file's limits on latency | 0 | 0 |
 
 The lost node cost more in each new run than in any old one, though it refused no read. With a p99 of about 10 ms, that figure mostly counts the calm tail, and earlier builds ranged from 0.06 to 0.23. The cause was not traced.
+
+The calm workload, and a failover under `acks: primary`, which had seemed to refuse more on a crowded machine. No run had a violation.
+
+| | 43ec454a | 3679e6f4 |
+| --- | --- | --- |
+| `tramline.yaml`: absorbed, % | 99.01, 99.01, 99.01 | 99.02, 99.01, 99.01 |
+| Its p50, ms | 1.34, 1.27, 1.22 | 1.19, 1.00, 1.25 |
+| Its p99, ms | 10.8, 9.9, 9.9 | 9.2, 8.9, 8.6 |
+| Its nodes' CPU, s | 90, 90, 85 | 88, 85, 88 |
+| `faults/failover.yaml --acks primary --scale 0.25`: refused, % | 0.82, 0.75, 0.81 | 0.81, 0.76, 0.81 |
+| Its crash's `lost_s` | 1.45, 1.41, 1.44 | 1.46, 1.35, 1.45 |
+| Its p99, ms | 14.9, 8.3, 13.4 | 23.8, 5.3, 29.6 |
+| Its nodes' CPU, s | 30.6, 30.5, 28.3 | 33.7, 32.8, 30.2 |

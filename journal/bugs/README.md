@@ -37,7 +37,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 | [Memory, connections and load on the database](#memory-connections-and-load-on-the-database) | 63 |
 | [Settings, marks and membership](#settings-marks-and-membership) | 39 |
 | [Misleading messages and docs](#misleading-messages-and-docs) | 52 |
-| [Tests and rigs](#tests-and-rigs) | 30 |
+| [Tests and rigs](#tests-and-rigs) | 31 |
 
 ### Wrong answers, and gaps that could lead to one
 
@@ -967,6 +967,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [CI-autovacuum](CI-autovacuum.md): Tests of one server failed if autovacuum came during them
 - [CI-clock-leap](CI-clock-leap.md): A test failed when the machine's wall clock leapt
 - [CI-crowd](CI-crowd.md): Eight tests failed on a crowded machine, and two old failures did not repeat
+- [CI-early-listing](CI-early-listing.md): A test waited for ever for a fill that had no reason to start
 - [CI-first-probe](CI-first-probe.md): A test's write waited for a first probe as well as its admission
 - [CI-first-source](CI-first-source.md): Six tests needed a lone node to choose the replica's stream
 - [CI-late-callback](CI-late-callback.md): A late callback renewed the mark that a test had voided

@@ -81,13 +81,15 @@ func TestARowThatLeftTheDefaultPartitionIsNotAbsent(t *testing.T) {
 			mover := pgtest.Connect(t, f.Primary().DSN).PgConn()
 			shardtest.Must(t, mover.Exec(t.Context(), "BEGIN;"+fmt.Sprintf(move, c.parent)).Close())
 			if c.newer {
-				shardtest.Must(t, mover.Exec(t.Context(), "SET CONSTRAINTS ALL IMMEDIATE").Close()) // which lists the partition, as the commit would
+				shardtest.Must(t, mover.Exec(t.Context(), "SELECT freshet.publish()").Close()) // which lists the partition, as the commit would
 				moved, err := catalog.Load(t.Context(), mover, f.spec)
 				shardtest.Must(t, err)
-				f.table = moved.Tables[0]
+				if f.table = moved.Tables[0]; f.table.Problem != "" {
+					t.Fatal(f.table.Problem)
+				}
 			}
 			leases <- f.lease(f.Primary(), "t:1")
-			shardtest.Must(t, mover.Exec(t.Context(), `DO $$ BEGIN
+			shardtest.Must(t, mover.Exec(t.Context(), `SET LOCAL statement_timeout = '2min'; DO $$ BEGIN
 				WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted) LOOP PERFORM pg_sleep(0.001); END LOOP; END $$; COMMIT`).Close())
 			if shardtest.Must(t, <-ended); got.Outcome != origin.Failed {
 				t.Errorf("the row has outcome %d", got.Outcome)
