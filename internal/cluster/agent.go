@@ -60,6 +60,8 @@ type agent struct {
 
 	// The rest belongs to join, and then to maintain.
 	lease lease
+	// yieldsUntil ends the wait of a node that goes last.
+	yieldsUntil clock.Instant
 	// renewed is the last renewal that succeeded.
 	renewed renewal
 	// holder is the lease of a process at another address that had this node's name.

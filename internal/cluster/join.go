@@ -22,6 +22,9 @@ import (
 // greetedAtOnce bounds the connections that a starting node opens to learn whether it is welcome.
 const greetedAtOnce = 32
 
+// yieldFor is how long a node with another store's file lets the others join first. One that has not by then may be waiting for this one.
+const yieldFor = 10 * time.Second
+
 // join writes nothing to an existing cluster's records until it knows that they are this node's.
 func (a *agent) join(ctx context.Context, reached func()) error {
 	cfg := a.cluster.config.Load()
@@ -58,6 +61,7 @@ func (a *agent) join(ctx context.Context, reached func()) error {
 	if err := a.cluster.findMembers(ctx); err != nil {
 		return err
 	}
+	a.yieldsUntil = clock.Now().Add(yieldFor)
 	var alone, waits bool
 	for _, step := range []func() error{
 		func() (err error) {
@@ -162,7 +166,7 @@ func (r *records) checkStore(cfg *config.Node, othersRun bool) error {
 // so theirs come first. One that has its own liveness key waits no more, or two could wait for each other.
 func (a *agent) goesLast(r *records) bool {
 	replacesStore := r.checkStore(a.cluster.config.Load(), true) != nil
-	return replacesStore && r.alive[a.cluster.self].Process != a.process
+	return replacesStore && r.alive[a.cluster.self].Process != a.process && clock.Now() < a.yieldsUntil
 }
 
 // greet returns the nodes that run. It fails if there are some and none of them accepts this node.

@@ -15,6 +15,9 @@ A node with such a file goes last: it waits for every other node that has a live
 
 The first try waited only for the old keys. It passed its test and changed nothing on real processes, since the others replace their keys at once.
 
+That wait had no end, which a full run of CI showed: a node that waited for a silent one to be heard of kept its key, and the silent one, once restarted, waited for it.
+A node now goes last for 10 s only. `TestANodeDoesNotStartWithAnotherServerWhileHalfOfTheNodesMayStillServeTheOld` failed without that.
+
 ## What is left
 After a clean stop there are no keys to wait for, so the first node to start decides. The same holds if the others start seconds later. That cannot be told from an edit on purpose.
 
