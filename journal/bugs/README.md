@@ -29,7 +29,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 | [Wrong answers, and gaps that could lead to one](#wrong-answers-and-gaps-that-could-lead-to-one) | 211 |
 | [A lost write went unreported](#a-lost-write-went-unreported) | 88 |
 | [Moves and migrations let rows escape](#moves-and-migrations-let-rows-escape) | 43 |
-| [A write that survived was reported lost](#a-write-that-survived-was-reported-lost) | 63 |
+| [A write that survived was reported lost](#a-write-that-survived-was-reported-lost) | 64 |
 | [Clients, cookies and decoding](#clients-cookies-and-decoding) | 67 |
 | [Rights and secrets](#rights-and-secrets) | 29 |
 | [Writes, migrations or restores were blocked](#writes-migrations-or-restores-were-blocked) | 35 |
@@ -445,6 +445,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [W504](W504.md): A token from a run with no cached write gets `LOST` at a restart (open)
 - [W603](W603.md): Copied roles make another store's tokens `LOST` (open)
 - [W608](W608.md): A restored base backup gives `LOST` to a read from before it (open)
+- [write-after-restore](write-after-restore.md): A write just after a parallel restore got `LOST` (open)
 - [X403](X403.md): With no node, caching another table gives `ErrWriteLost`
 - [X404](X404.md): One second of refusals gives `ErrWriteLost` at a share of 0
 - [X601](X601.md): `pg_repack` after `pg_upgrade` gave earlier tokens `LOST`
