@@ -52,7 +52,7 @@ SIMULATE = $(WHEN_IDLE) $(GO) test -timeout 120m
 # A test with such a name asserts speed, as all of lab/bench's do. Only test-timed runs them.
 TIMED = ^TestTimed
 
-# Checks safety and counts, in under ten minutes on 32 cores.
+# Checks safety and counts.
 test: compiled
 	+@$(call side-by-side,test-servers test-simulator test-flaws)
 
