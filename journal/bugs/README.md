@@ -37,7 +37,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 | [Memory, connections and load on the database](#memory-connections-and-load-on-the-database) | 63 |
 | [Settings, marks and membership](#settings-marks-and-membership) | 39 |
 | [Misleading messages and docs](#misleading-messages-and-docs) | 52 |
-| [Tests and rigs](#tests-and-rigs) | 31 |
+| [Tests and rigs](#tests-and-rigs) | 32 |
 
 ### Wrong answers, and gaps that could lead to one
 
@@ -976,6 +976,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [CI-probers](CI-probers.md): The tests of probes lost their sessions when they were slow
 - [CI-silent-successor](CI-silent-successor.md): A test had 2 s to kill a primary
 - [CI-spied-clock](CI-spied-clock.md): A test of the Node.js package took a fake node's reply for a read
+- [CI-starved-zone](CI-starved-zone.md): A test lost a zone just as its cluster came out of a long stall
 - [empty-limit](empty-limit.md): A workload's limit with no value was dropped
 - [K11](K11.md): Fault tests that failed, and were left or eased
 - [K13](K13.md): Five tests failed beside 48 busy loops
