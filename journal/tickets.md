@@ -98,3 +98,31 @@ That is about 380 µs on PostgreSQL 18 with two replicas, on disk. Cells are the
 **The target of 1.2 with a key is missed.** The key's check is the largest part, at about 0.13. It is a second PL/pgSQL call with its own `search_path`, which `freshet.token` shares.
 Compiling it into one expression is the next thing to try. A profile showed no single hot spot, and moving one test off the usual path changed nothing measurable.
 With the data in memory a plain write takes half as long, and the ratios were 1.4 and 1.5 to 1.6.
+
+## To switch tickets on
+1. Put "ticket" before "grants" in `setup.parts`. Delete `WithTickets` (export_test.go) and `TestTheSetUpOffersNoTicketsYet`. Add `ticket` and `ticket_notes` to `definers` in rights_test.go.
+2. Tickets store in the note's `reach`, and a slow one can lower it for a moment. So `freshet.runs()` and `find_link` should take the greater of `reach` and, where `ticketer` = `booted`, `spare`.
+   Otherwise a crash in that moment gives a recorded token a needless `LOST`.
+3. Release 0.5's clients reject a new kind of part. So a node must give one only in answer to one, and an upgraded store needs a switch for the operator. Neither exists yet.
+
+## Nodes must still
+- Parse `f2.` parts beside `f1.` ones, without allocating (`ticket.Parse` takes a string), in token, board, rollout and the browser script. `ticket` imports `token`, so the holder of both goes above them.
+  Vectors: internal/model/ticket/testdata/vectors.json. They have no `f1.` part, and only Go reads them. Kind `s` is reserved for reads.
+- Probe `freshet.ticket_notes()` and a snapshot with 64-bit ids, and read the flush position **after** it. `origin.Snapshot` has 32 bits, so an old ticket would never be met.
+- Fetch `freshet.ticket_page(n)` on `NeedsPage`, charged to the origin limit. Use it only if its `Run` is the primary's, and drop it with that run. Keep notes and pages of removed shards in etcd's account.
+- Call `Judge` for parts of other runs than the primary's. `Lost` and `Unfinished` give `LOST` only on notes and a page newer than the read (sim/ticketing/node.go, `fateOf`).
+  Judge after every failover, also under `quorum`, since a cancelled wait only warns.
+- Check a part of the **present** run by today's rules: badge, `Database`, a table's restore, a rollback with memory, seizures and receipts. `Judge` and `Progress` do none of that.
+- After `LOST`, put a reader's part at the primary's present position in the ticket's place.
+- Keep one `Progress` for each run. List commits' ids in the feed, each with the shard's epoch at that commit. The board's bitmap of ids is not built: `Progress` uses a map.
+- Answer an unmet part by a proof from `ProofSince` on, and leave it pending. For a key on another shard, go by `KnowsMoves`, never by a pending part's epoch.
+- Bound a token's length. Concurrent commits no longer merge by their ends (`Covers`), so they stay apart until they settle. `Compact` has no rule for them yet: widening keys is safe, dropping a part is not.
+- Teach sim/evidence.go the new kinds, and let the simulator's clients use `pgmodel.Ticketed`. Its ids are apart from `Record.XID`, and the two must become one for the real keeper's stream.
+
+## Clients must still
+- Add a ticket only once `COMMIT` has succeeded. Report the warning of a cancelled wait for a replica. Nobody sees a `SET LOCAL synchronous_commit` that follows the ticket.
+- Drop an earlier ticket only if `MayReplace`, it was acknowledged before the later one was asked for, and it was no prepared transaction's.
+- Expect SQLSTATE FR003 (nothing committed, retry) for another shard's key, where `freshet.token` gives FR002. ticket.sql rewrites keys.sql's message by a pattern, which a test pins.
+- Keep the call after the commit for tables without the bucket triggers. **`freshet.ticket` does not refuse those**, and none was tested across a release. A ticket locks its sequences until its transaction ends,
+  so `freshet.writers` could make a release wait for it.
+
