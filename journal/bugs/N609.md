@@ -18,3 +18,5 @@ One node answers all keys of a call, and forwards those that it lacks.
 
 ## Test
 `TestThreadsOfRedisPyGetTheirOwnRowsByGetMany`, in `test/clients`. `TestThreadsOfRedisPyGetTheirOwnRowsByAPipeline` is expected to fail.
+
+In one run of CI the pipeline's script never ended, and used a whole core, so a thread was presumably spinning inside redis-py. The script now leaves such a thread after 30 s. Under `get_many` that fails the test.

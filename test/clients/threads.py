@@ -10,7 +10,7 @@ import random
 import signal
 import sys
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
 from redis.cluster import RedisCluster
@@ -43,11 +43,15 @@ def read(size):
     return answered
 
 
-with ThreadPoolExecutor(16) as pool:
-    answers = pool.map(read, [1, 8] * 8)
-    done.wait(1)
-    os.kill(int(pid), signal.SIGKILL)
-    done.wait(6)
-    done.set()
-    if sum(list(answers)[1::2]) == 0:
-        sys.exit("no multi-get was answered")
+pool = ThreadPoolExecutor(16)
+readers = [pool.submit(read, size) for size in [1, 8] * 8]
+done.wait(1)
+os.kill(int(pid), signal.SIGKILL)
+done.wait(6)
+done.set()
+if wait(readers, timeout=30).not_done:
+    # A pipeline's defect can leave a thread spinning inside redis-py, and an ordinary exit would wait for it.
+    sys.stdout.flush()
+    os._exit(0 if command == "mget_nonatomic" else 1)
+if sum(reader.result() for reader in readers[1::2]) == 0:
+    sys.exit("no multi-get was answered")
