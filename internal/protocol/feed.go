@@ -58,6 +58,13 @@ type Poll struct {
 	Noted origin.NoteStamp
 	// Lookback, if set, asks for a Report.LookedBack.
 	Lookback *Lookback `codec:"ignorable"`
+
+	// TicketStamp tells which EndedRuns the node has.
+	TicketStamp TicketStamp `codec:"ignorable"`
+	// NeedCommits is like Need, for the commits of pending tickets: it asks for a feed that lists them all, or else for a horizon no earlier than Sent.
+	NeedCommits []origin.XID `codec:"ignorable"`
+	// Page, if set, asks for a Report.Page.
+	Page *PageRequest `codec:"ignorable"`
 }
 
 // Opinion is how a node finds the shard's other keeper, beside the one that it polls.
@@ -92,6 +99,9 @@ type Feed struct {
 	Commits []origin.Commit `codec:"borrowed"`
 	// Bytes is the sum of their CommitSize.
 	Bytes int
+	// Listed has the commits after From and up to To, whichever node they were for. It lacks those that changed no
+	// cached row, and those so close to a change of the facts that their epoch is in doubt. It is borrowed, like Commits.
+	Listed CommitList `codec:"borrowed,ignorable"`
 	// Landmark is the latest at or before To, if the keeper knows any. No cached row changed in between.
 	Landmark origin.Landmark
 	// Before and Last are the last commits that the keeper has had at or before From and To, whichever node they were for.

@@ -39,6 +39,8 @@ type Remains struct {
 	Segment wal.LSN
 	// Notes are those of that run.
 	Notes []origin.Note `json:",omitempty"`
+	// EndedRuns is that run's too. It is nil if no keeper has supplied any.
+	EndedRuns *EndedRuns `json:",omitempty"`
 	// Unquorate is that run's, as in Incarnation. Unlike the rest of its Safe, no later keeper can find that again.
 	Unquorate wal.LSN `json:",omitempty"`
 	// TableRestored is as in origin.Ownership.
@@ -74,6 +76,6 @@ func (r *Remains) SaysAsMuch(other *Remains) bool {
 		return a.Is(&b) && sameCuts && sameRollbacks && sameQuorum && a.Heritage == b.Heritage && a.Recovery == b.Recovery && a.HasWritten() == b.HasWritten() && (a.Held == b.Held && a.Watched == b.Watched || a.Booted == r.Booted)
 	}
 	sameBuckets := r.Epoch == other.Epoch && r.Emptied == other.Emptied && r.Handed == other.Handed && slices.Equal(r.Abandoned, other.Abandoned)
-	sameNotes := origin.StampOfNotes(r.Notes) == origin.StampOfNotes(other.Notes) && r.TableRestored == other.TableRestored
+	sameNotes := origin.StampOfNotes(r.Notes) == origin.StampOfNotes(other.Notes) && r.TableRestored == other.TableRestored && r.EndedRuns.Stamp() == other.EndedRuns.Stamp()
 	return sameBuckets && sameNotes && r.Unquorate == other.Unquorate && r.Added == other.Added && r.Booted == other.Booted && r.History.Equal(other.History) && slices.EqualFunc(r.Runs, other.Runs, sameRun)
 }

@@ -21,6 +21,7 @@ type Report struct {
 	FactsState
 	FeedState
 	GuardState
+	TicketState
 }
 
 // Health tells a node which of a shard's keepers to follow, and the operator what is wrong.

@@ -86,6 +86,7 @@ func TestOnlyChangesFillsCopiesAndUsesDependOnTheInput(t *testing.T) {
 		}
 		clear(input)
 		if r := want.Report; r != nil && r.Feed != nil {
+			r.Feed.Listed, got.Report.Feed.Listed = nil, nil
 			// A node keeps other parts of a commit, such as its filter.
 			got.Report.Feed.Commits = slices.Clone(got.Report.Feed.Commits)
 			for i := range r.Feed.Commits {

@@ -34,15 +34,15 @@ const (
 )
 
 // ID is a transaction's id with its epoch, as pg_current_xact_id returns it. It never wraps around.
-type ID uint64
+type ID = origin.FullXID
 
 // Run names one run of a primary, from its start to its stop.
-type Run uint32
+type Run = origin.RunName
 
-const runs = 1 << 30
+const runs = origin.RunNames
 
 // RunOf names the run that started at an instant. The SQL function freshet.ticket_head does the same.
-func RunOf(booted origin.ServerTime) Run { return Run(uint64(booted) % runs) }
+func RunOf(booted origin.ServerTime) Run { return origin.RunOf(booted) }
 
 // Part is a ticket for one key, or for a whole shard. Its text has a field for each fact, in lower-case hexadecimal with no leading zero:
 //

@@ -2,41 +2,18 @@ package ticket
 
 import (
 	"github.com/freshet/freshet/internal/model/flaw"
-	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/model/origin"
 )
 
-// Note is what a primary's database knows of a run that gave tickets, as freshet.ticket_notes returns it.
-// That leaves out the runs from before a restored dump or a pg_resetwal. A backend's crash gives a run a second note.
-type Note struct {
-	Run Run
-	// The database has the run's log up to Reach. A restored dump has discarded what the run wrote up to Floor.
-	Floor, Reach wal.LSN
-	// Every id below Done had ended within the log that the database has.
-	Done ID
-}
+type (
+	// Note is what a primary's database knows of a run that gave tickets.
+	Note = origin.TicketNote
+	// Page says which of some transactions have committed on a primary.
+	Page = origin.StatusPage
+)
 
 // PageIDs is how many transactions a Page has.
-const PageIDs = 1 << 15
-
-// Page says which of some transactions have committed on a primary, as freshet.ticket_page returns it.
-type Page struct {
-	Number uint64
-	// Run is the primary's. The page says nothing of any other run's database, in which the ids may be those of other transactions.
-	Run Run
-	// Ids from Final on may still commit.
-	Final ID
-	// Committed has a bit for each id, the highest bit first.
-	Committed []byte
-}
-
-// Page returns the number of the page that has the id.
-func (id ID) Page() uint64 { return uint64(id) / PageIDs }
-
-func (p *Page) has(id ID) bool {
-	return p != nil && p.Number == id.Page() && len(p.Committed) == PageIDs/8
-}
-
-func (p *Page) committed(id ID) bool { return p.Committed[id%PageIDs/8]&(0x80>>(id%8)) != 0 }
+const PageIDs = origin.PageIDs
 
 // Verdict says whether a database has a ticket's commit.
 type Verdict uint8
@@ -72,9 +49,9 @@ func Judge(p *Part, notes []Note, page *Page) Verdict {
 		return Lost // The id may since have gone to another transaction.
 	case flaw.On(flaw.ReachAlone), done && !flaw.On(flaw.NoDone):
 		return Kept
-	case !page.has(p.ID):
+	case !page.Has(p.ID):
 		return NeedsPage
-	case page.committed(p.ID):
+	case page.HasCommitted(p.ID):
 		return Kept
 	case p.ID < page.Final, flaw.On(flaw.FinalPage):
 		return Lost
