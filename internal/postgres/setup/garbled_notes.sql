@@ -4,7 +4,7 @@
 -- Such a job may also narrow a sequence, so that it cannot take its next value, or make it unlogged.
 DO $$
 DECLARE
-  never_zero CONSTANT name[] := '{admitted, guarded_from, held_since, in_place_since, noted, notes_made, untouched}';
+  never_zero CONSTANT name[] := '{admitted, guarded_from, held_since, in_place_since, noted, notes_made, ticketed, untouched}';
   altered    regclass;
 BEGIN
   FOR altered IN SELECT c.oid FROM pg_class c JOIN pg_sequence ON seqrelid = c.oid WHERE relnamespace = 'freshet'::regnamespace
@@ -43,9 +43,9 @@ BEGIN
   own := freshet.run_marks();
   RETURN NOT EXISTS (
     WITH ring AS MATERIALIZED (
-      SELECT note, field[1] AS booted, field[2] AS began, field[3] AS marks, field[4] AS link, field[5] AS label, field[6] AS reach
+      SELECT note, field[1] AS booted, field[2] AS began, field[3] AS marks, field[4] AS link, field[5] AS label, freshet.reach_of(note) AS reach
       FROM generate_series(greatest(1, made - 14), made) note, LATERAL (SELECT ARRAY(
-        SELECT pg_sequence_last_value(freshet.note_field(note, name)) FROM unnest('{booted, began, marks, link, label, reach}'::text[]) name) OFFSET 0) AS fields(field))
+        SELECT pg_sequence_last_value(freshet.note_field(note, name)) FROM unnest('{booted, began, marks, link, label}'::text[]) name) OFFSET 0) AS fields(field))
     SELECT FROM (SELECT *, lead(began) OVER (ORDER BY note) AS next_began, lead(marks, 1, own) OVER (ORDER BY note) AS next_marks FROM ring) notes
     WHERE num_nulls(booted, began, marks) > 0 OR marks >> 61 <> 0 OR link > 2 OR label >> 23 <> 0
       OR (marks >> 21 = next_marks >> 21 AND greatest(began, reach) > coalesce(next_began,
@@ -57,8 +57,8 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.void_notes() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM setval(freshet.note_field(1, field), (field IN ('booted', 'began'))::integer) FROM unnest('{booted, began, marks, link, label, reach}'::text[]) field;
-  PERFORM setval(freshet.note_field(2, 'reach'), 0);
+  PERFORM setval(freshet.note_field(1, field), (field IN ('booted', 'began'))::integer) FROM unnest('{booted, began, marks, link, label, reach, ticketer}'::text[]) field;
+  PERFORM setval(freshet.note_field(2, 'reach'), 0), setval(freshet.note_field(2, 'ticketer'), 0), setval('freshet.ticketed', 1);
   PERFORM setval('freshet.notes_made', 1);
   PERFORM setval('freshet.untouched', 424242);
   RAISE LOG 'freshet: its sequences had been altered, so earlier tokens get LOST';

@@ -26,7 +26,7 @@ DECLARE
   broken   CONSTANT bigint := 2;
   segment  CONSTANT bigint := pg_size_bytes(current_setting('wal_segment_size'));
   marks    bigint := pg_sequence_last_value(freshet.note_field(note, 'marks'));
-  reached  bigint := greatest(pg_sequence_last_value(freshet.note_field(note, 'began')), pg_sequence_last_value(freshet.note_field(note, 'reach'))) / segment;
+  reached  bigint := greatest(pg_sequence_last_value(freshet.note_field(note, 'began')), freshet.reach_of(note)) / segment;
   suspect  boolean; -- This run found no statistics, replayed nothing, and began with a segment.
   anew     boolean;
   seen     bigint;

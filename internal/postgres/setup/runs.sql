@@ -12,15 +12,25 @@ CREATE SEQUENCE IF NOT EXISTS freshet.guarded_from;
 CREATE OR REPLACE FUNCTION freshet.note_field(note bigint, field text) RETURNS text LANGUAGE sql IMMUTABLE
   RETURN 'freshet.note_' || (note % 16)::text || '_' || field;
 
+-- Three of a note's fields are for tickets:
+--  spare     is a second reach. A slow writer can put an old position over a newer one, but in only one of the two at a time.
+--  done      is a transaction id. All below it had ended when it was stored, so their statuses may be forgotten.
+--  ticketer  is the freshet.booted() of the run that stored those two. The ring's places are reused, and a dump brings another log's.
 DO $$
 DECLARE
   name text;
 BEGIN
-  FOR name IN SELECT freshet.note_field(note, field) FROM generate_series(0, 15) note, unnest('{booted, began, marks, link, label, reach}'::text[]) field LOOP
+  FOR name IN SELECT freshet.note_field(note, field) FROM generate_series(0, 15) note, unnest('{booted, began, marks, link, label, reach, spare, done, ticketer}'::text[]) field LOOP
     EXECUTE format('CREATE SEQUENCE IF NOT EXISTS %s MINVALUE 0', name);
   END LOOP;
 END
 $$;
+
+-- How far a note says that its run's log has got.
+CREATE OR REPLACE FUNCTION freshet.reach_of(note bigint) RETURNS bigint LANGUAGE sql
+  RETURN greatest(pg_sequence_last_value(freshet.note_field(note, 'reach')),
+    CASE WHEN pg_sequence_last_value(freshet.note_field(note, 'ticketer')) = pg_sequence_last_value(freshet.note_field(note, 'booted'))
+      THEN pg_sequence_last_value(freshet.note_field(note, 'spare')) END);
 
 CREATE OR REPLACE FUNCTION freshet.booted() RETURNS bigint LANGUAGE sql IMMUTABLE
   RETURN extract(epoch FROM pg_postmaster_start_time()) * 1000000;
@@ -199,7 +209,7 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.noted_runs() RETURNS json
 LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
   SELECT json_agg(json_build_object('Booted', booted, 'Began', began, 'Made', note <= made,
-    'Reach', CASE WHEN note <= made THEN pg_sequence_last_value(freshet.note_field(note, 'reach')) END,
+    'Reach', CASE WHEN note <= made THEN freshet.reach_of(note) END,
     'GuardedFrom', CASE WHEN freshet.holds_writes() THEN pg_sequence_last_value('freshet.guarded_from') ELSE 9223372036854775807 END,
     'Link', CASE WHEN note <= made THEN pg_sequence_last_value(freshet.note_field(note, 'link')) ELSE freshet.find_link(made, began, marks) END,
     'Backup', CASE WHEN note <= made THEN coalesce(pg_sequence_last_value(freshet.note_field(note, 'label')), -1) ELSE freshet.backup_id() END,

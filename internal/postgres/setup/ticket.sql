@@ -5,20 +5,7 @@
 --  1. The log up to the mark has a record with the transaction's id, or a later one. A database that has so much never gives the id out again.
 --  2. Before the transaction can commit, the run's note says that the log reaches the mark. A database that says so has that much.
 
--- Tickets add three fields to a run's note:
---  spare     is a second reach. A slow writer can put an old position over a newer one, but in only one of the two at a time.
---  done      is a transaction id. All below it had ended when it was stored, so their statuses may be forgotten.
---  ticketer  is the freshet.booted() of the run that stored those two. The ring's places are reused, and a dump brings another log's.
-DO $$
-DECLARE
-  name text;
-BEGIN
-  FOR name IN SELECT freshet.note_field(note, field) FROM generate_series(0, 15) note, unnest('{spare, done, ticketer}'::text[]) field LOOP
-    EXECUTE format('CREATE SEQUENCE IF NOT EXISTS %s MINVALUE 0', name);
-  END LOOP;
-END
-$$;
--- The freshet.run_key() of the last note that has those fields.
+-- The freshet.run_key() of the last note that has the fields of tickets.
 CREATE SEQUENCE IF NOT EXISTS freshet.ticketed;
 
 CREATE OR REPLACE FUNCTION freshet.note_places(field text) RETURNS regclass[]
@@ -155,9 +142,9 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   WITH notes AS (
     SELECT *, note <= made AS written, lag(marks) OVER (ORDER BY note) AS earlier_marks,
       CASE WHEN note <= made THEN pg_sequence_last_value(freshet.note_field(note, 'link')) ELSE freshet.find_link(made, began, marks) END AS link
-    FROM freshet.notes_made() made, freshet.notes(made) WHERE (SELECT NOT pg_is_in_recovery()))
+    FROM freshet.notes_made() made, freshet.notes(made) WHERE (SELECT CASE WHEN NOT pg_is_in_recovery() THEN freshet.notes_make_sense() END))
   SELECT json_agg(json_build_object('Run', booted % 1073741824,
-    'Reach', greatest(pg_sequence_last_value(freshet.note_field(note, 'reach')), pg_sequence_last_value(freshet.note_field(note, 'spare'))),
+    'Reach', freshet.reach_of(note),
     'Done', pg_sequence_last_value(freshet.note_field(note, 'done')),
     -- A dump can be restored within a run. The run's next note then vouches for nothing before it.
     'Floor', greatest(freshet.table_restored(), CASE WHEN freshet.same_contents(earlier_marks, own) IS NOT TRUE THEN began END)) ORDER BY note)

@@ -41,7 +41,7 @@ func startTicketing(t testing.TB, opts pgtest.Options, changes ...func(*config.S
 	return s
 }
 
-func (s *ticketing) setUp() { s.exec(setup.WithTickets(setup.SQL(s.spec, 0, pgshard.TierRole))) }
+func (s *ticketing) setUp() { s.exec(setup.SQL(s.spec, 0, pgshard.TierRole)) }
 
 func (s *ticketing) exec(sql string) {
 	s.t.Helper()
@@ -122,11 +122,6 @@ func (s *ticketing) expectVerdict(want ticket.Verdict, writes ...written) {
 			s.t.Errorf("%s is %v, and its row is there: %t; want %v", w.Append(nil), got, there, want)
 		}
 	}
-}
-
-func TestTheSetUpOffersNoTicketsYet(t *testing.T) {
-	t.Parallel()
-	expect(t, start(t, specOf(1), 0), "SELECT string_agg(proname, ' ') FROM pg_proc WHERE proname LIKE '%ticket%'", "")
 }
 
 func TestATicketNamesItsShardItsRunAndItsTransaction(t *testing.T) {
@@ -326,7 +321,7 @@ func TestASetUpWithoutASuperuserGivesTickets(t *testing.T) {
 	t.Parallel()
 	s := &ticketing{Shard: pgtest.Start(t, pgtest.Options{}), t: t}
 	s.exec(tripsSQL + "; CREATE ROLE app LOGIN PASSWORD 'app'; GRANT ALL ON trips TO app; " + withAdmin)
-	s.exec("SET SESSION AUTHORIZATION admin; " + setup.WithTickets(setup.SQL(specOf(1), 0, pgshard.TierRole)))
+	s.exec("SET SESSION AUTHORIZATION admin; " + setup.SQL(specOf(1), 0, pgshard.TierRole))
 	kept := s.write()
 	s.crash()
 	s.expectVerdict(ticket.Kept, kept)
@@ -350,4 +345,32 @@ func TestNoLogicalSubscriberSeesATicket(t *testing.T) {
 	expect(t, s.Primary(), fmt.Sprintf(kinds, "true"), "BICBICBMC")
 	expect(t, s.Primary(), `SELECT string_agg(split_part(data, ' ', 1), ' ') FROM pg_logical_slot_peek_changes('text', NULL, NULL)
 		WHERE data !~ '^(BEGIN|COMMIT)'`, "table table message:")
+}
+
+// A slow ticket can leave an old position in the reach for a moment.
+func TestARecordedTokenIsVouchedForByTheSpareToo(t *testing.T) {
+	t.Parallel()
+	s := startTicketing(t, pgtest.Options{})
+	w := s.write()
+	const reach = "SELECT (freshet.runs()->-1->>'Reach')::bigint"
+	s.exec("SELECT setval(freshet.note_field(freshet.notes_made(), 'reach'), 1)")
+	if got := pgtest.Value[uint64](t, s.Primary(), reach); got < uint64(w.Mark) {
+		t.Errorf("the reach is %d, before the mark %d", got, w.Mark)
+	}
+	s.exec("SELECT setval(freshet.note_field(freshet.notes_made(), 'ticketer'), 1)") // The spare is now another run's.
+	expect(t, s.Primary(), reach, "1")
+}
+
+func TestAlteredNotesVouchForNoTicket(t *testing.T) {
+	t.Parallel()
+	s := startTicketing(t, pgtest.Options{})
+	w := s.write()
+	s.exec("SELECT setval(freshet.note_field(freshet.notes_made(), 'spare'), 1::bigint << 50)")
+	if got := judgeTickets(t, s.Primary())(&w.Part); got == ticket.Kept {
+		t.Errorf("the verdict is %v", got)
+	}
+	s.setUp()
+	later := s.write()
+	s.crash()
+	s.expectVerdict(ticket.Kept, later)
 }
