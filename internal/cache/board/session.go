@@ -133,7 +133,7 @@ func (b *Board) passElsewhere(own *Record, part *token.Part, arrived clock.Insta
 // knows reports whether all that a part stands for lies at or below its position, on the log that the node follows.
 func (r *Record) knows(part *token.Part, arrived clock.Instant) bool {
 	ours := (part.Badge == 0 || part.Badge == r.badge.get()) && (part.Database == 0 || part.Database == r.database.get())
-	if !r.usual.get() || !ours || part.Epoch < r.standing.seizedBelow.get() {
+	if !r.usual.get() || !ours || part.IsTicket() || part.Epoch < r.standing.seizedBelow.get() {
 		return false
 	}
 	at, current := part.Position, part.Incarnation == r.current.get()

@@ -34,6 +34,9 @@ func openSession(r *Read) (t *session, err error) {
 	t, _ = sessions.Get().(*session)
 	t.read, t.changed, t.key = *r, false, t.key[:0]
 	t.parts, err = token.Parse(t.parts[:0], r.Token)
+	if slices.ContainsFunc(t.parts, func(p token.Part) bool { return p.IsTicket() }) {
+		return t, token.ErrFormat
+	}
 	return t, err
 }
 

@@ -18,7 +18,21 @@ func MaxParts(shards int) int { return 128 + 16*shards }
 // Parts of different stores, databases, timelines or incarnations never merge: only a node knows how those compare.
 // Nor do a log's oldest and newest epoch: one tells a node of the seizures since, and the other of the moves before.
 // A writer's part for a whole shard keeps the oldest position that it covers beside it, as long as there is room.
+//
+// Tickets come last, and have rules and room of their own: see compactTickets.
 func Compact(parts []Part) []Part {
+	positions := 0
+	for i := range parts {
+		if !parts[i].IsTicket() {
+			parts[i], parts[positions] = parts[positions], parts[i]
+			positions++
+		}
+	}
+	tickets := compactTickets(parts[positions:])
+	return append(compactPositions(parts[:positions]), tickets...)
+}
+
+func compactPositions(parts []Part) []Part {
 	if len(parts) < 2 {
 		return parts
 	}
@@ -137,10 +151,18 @@ func compareLogs(a, b *Part) int {
 	if a.Shard != b.Shard {
 		return cmp.Compare(a.Shard, b.Shard)
 	}
-	_, first := a.fields()
-	_, second := b.fields()
+	first, second := a.logField(), b.logField()
 	// Timeline 0 wraps round, so that an open part stays last, where freshet.token puts it.
 	return cmp.Or(cmp.Compare(a.Position.Timeline-1, b.Position.Timeline-1), cmp.Compare(first, second), cmp.Compare(a.Badge, b.Badge), cmp.Compare(a.Database, b.Database))
+}
+
+// logField tells runs apart, and the writers' parts of a run from the readers'.
+func (p *Part) logField() uint64 {
+	if p.IsTicket() {
+		return uint64(p.Incarnation)
+	}
+	_, log := p.fields()
+	return log
 }
 
 func sameLog(a, b Part) bool { return compareLogs(&a, &b) == 0 }
@@ -194,7 +216,7 @@ func surelyShort(parts []Part) bool {
 
 // length is that of the parts' text.
 func length(parts []Part) int {
-	var buffer [maxNumbersBytes + MaxEncodedKeyBytes]byte
+	var buffer [maxTicketBytes + MaxEncodedKeyBytes]byte
 	total := len(parts) - 1
 	for _, part := range parts {
 		total += len(part.appendTo(buffer[:0]))

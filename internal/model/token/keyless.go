@@ -2,7 +2,7 @@ package token
 
 import "slices"
 
-// WithoutKeys returns a token that asks for at least as much, names no key, and has only the highest position of each era.
+// WithoutKeys returns a token that asks for at least as much, names no key, and has only the highest position of each era besides its tickets.
 // It returns the empty token for one that it cannot read.
 func WithoutKeys(text string) string {
 	parts, _ := Parse(nil, []byte(text))
@@ -12,7 +12,7 @@ func WithoutKeys(text string) string {
 	parts = Compact(parts)
 	highest := parts[:0]
 	for i, part := range parts {
-		if i == len(parts)-1 || !sameEra(part, parts[i+1]) {
+		if i == len(parts)-1 || part.IsTicket() || parts[i+1].IsTicket() || !sameEra(part, parts[i+1]) {
 			highest = append(highest, part)
 		}
 	}

@@ -17,6 +17,7 @@ const reported = CaughtUp + 1
 
 // reportOf returns the incarnation of a part's note.
 func reportOf(part Part) Incarnation {
+	part = part.asGiven()
 	digest := Incarnation(xxhash.Sum64(part.appendTo(nil)) % (1 << (incarnationBits - sourceBits)))
 	return IncarnationOf(0) | digest<<sourceBits | Incarnation(reported)
 }

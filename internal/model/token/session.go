@@ -49,6 +49,9 @@ type holdings struct {
 	lostFrom uint64
 	// notes are in no layer.
 	notes []Part
+	// acknowledgements are the last of so many: see writes.go.
+	acknowledgements []acknowledgement
+	acknowledged     uint64
 }
 
 // layer is the tokens that all reads since one have been sent with.
@@ -107,11 +110,15 @@ func (s *Session) Add(text string) error {
 		s.reads++ // as a read elsewhere may have emptied it
 		return nil
 	}
-	if len(s.text())+len(text) >= MaxBytes && len(Merge(s.text(), text)) > MaxBytes {
+	if s.overflows(text) {
 		return ErrTooLong
 	}
 	s.hold(text)
 	return nil
+}
+
+func (s *Session) overflows(text string) bool {
+	return len(s.text())+len(text) >= MaxBytes && len(Merge(s.text(), text)) > MaxBytes
 }
 
 // Return takes a token that has come over HTTP, in place of one from Carry. Unlike Add, it does not bring back a loss that was reported.
@@ -144,10 +151,10 @@ func (s *Session) Advance(sent Sent, next []byte) (stands bool) {
 func (s *Session) Forget(sent Sent, next []byte) {
 	text, lost := string(next), map[string]struct{}{}
 	for part := range strings.SplitSeq(sent.Text, ",") {
-		lost[part] = struct{}{}
+		lost[nameOf(part)] = struct{}{}
 	}
 	for part := range strings.SplitSeq(text, ",") {
-		delete(lost, part)
+		delete(lost, nameOf(part))
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -211,9 +218,21 @@ func (h *holdings) join() {
 	}
 }
 
+// nameOf returns what a part's text has in common with the text that another read may be given for it.
+func nameOf(text string) string {
+	if !strings.HasPrefix(text, ticketPrefix) {
+		return text
+	}
+	parts, err := Parse(nil, []byte(text))
+	if err != nil {
+		return text
+	}
+	return string(Append(nil, []Part{parts[0].asGiven()}))
+}
+
 func without(text string, parts map[string]struct{}) string {
 	return strings.Join(slices.DeleteFunc(strings.Split(text, ","), func(part string) bool {
-		_, found := parts[part]
+		_, found := parts[nameOf(part)]
 		return found
 	}), ",")
 }

@@ -1,8 +1,8 @@
 // Package token reads and writes session tokens.
 //
-// A token is a comma-separated list of parts, each "f1.SHARD.EPOCH.LOG.LSN[.KEY]". A part
-// asks that reads of its key, or of its whole shard if it has no key, reflect the log up to its
-// position. No function here ever weakens what a token asks for.
+// A token is a comma-separated list of parts. A part binds the reads of its key, or of its whole shard if it has no key.
+// "f1.SHARD.EPOCH.LOG.LSN[.KEY]" asks that they reflect the log up to a position. A ticket, which starts with "f2.",
+// asks that they reflect a transaction: see ticket.go. No function here ever weakens what a token asks for.
 package token
 
 import (
@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// Format is the newest that this package reads and writes. Parts of every format start with "f1".
-	Format = 2
+	// Format is the newest that this package reads and writes. Format 3 added tickets.
+	Format = 3
 	// MaxBytes is the length limit of a token.
 	MaxBytes = 32 << 10
 	// CompactBytes is the length past which Compact gives up keys for whole shards.
@@ -36,12 +36,28 @@ const (
 // The reasons for which Parse refuses a token.
 var (
 	ErrTooLong   = fmt.Errorf("token is longer than %d bytes; shorten the tokens of concurrent reads as they come, with FCALL_RO join", MaxBytes)
-	ErrFormat    = errors.New(`token part does not start with "f1."; pass on only what freshet.token() or a read returned`)
-	ErrMalformed = errors.New("token part is not f1.SHARD.EPOCH.LOG.LSN[.KEY]; pass on only what freshet.token() or a read returned")
+	ErrFormat    = errors.New(`token part is of no kind that this release knows; pass on only what freshet.ticket(), freshet.token() or a read returned`)
+	ErrMalformed = errors.New("token part is malformed; pass on only what freshet.ticket(), freshet.token() or a read returned")
 )
 
-// Part is one position of a token.
+// Kind says what a part asks for, and so which of its fields count.
+type Kind uint8
+
+// The kinds. The last three are tickets.
+const (
+	// Positional asks for the log up to a position.
+	Positional Kind = iota
+	// Pending is a ticket as the database gave it. Its transaction may not have ended.
+	Pending
+	// Committed is a ticket to which a node has added the end of its commit.
+	Committed
+	// Many stands for every transaction from First to ID. Compact makes one of more tickets than a token has room for.
+	Many
+)
+
+// Part is one demand of a token.
 type Part struct {
+	Kind     Kind
 	Shard    keyspace.Shard
 	Badge    keyspace.Badge
 	Epoch    keyspace.Epoch
@@ -51,6 +67,9 @@ type Part struct {
 	Incarnation Incarnation
 	Exact       bool
 	Database    Database
+	// ID is a ticket's transaction. End is where the commit of a Committed one ends in its run's own log, and Epoch is then the commit's.
+	ID, First ID
+	End       wal.LSN
 	// Key is in the form that EncodeKey gives, and empty for a part that covers the whole shard.
 	Key []byte
 }
@@ -61,9 +80,13 @@ func (p *Part) Open() bool { return p.Incarnation != 0 && p.Position.Timeline ==
 
 // Asks returns how far a read must reflect the log. One byte short of a page's end, where no record can end, is how
 // freshet.token writes a whole record that ends with its page. The end itself may lie within a record: see wal.Seam.
+//
+// No position alone answers a ticket.
 func (p *Part) Asks() wal.LSN {
 	lsn := p.Position.LSN
-	if lsn%wal.Page == wal.Page-1 && p.Exact && lsn != wal.Never {
+	if p.IsTicket() {
+		return wal.Never
+	} else if lsn%wal.Page == wal.Page-1 && p.Exact && lsn != wal.Never {
 		return lsn + 1
 	} else if p.Recorded() || p.lacksItsRecord() {
 		return lsn - lsn%recordAlignment
@@ -77,7 +100,7 @@ const recordAlignment = 8
 // Recorded reports whether the database had durably recorded that the part's run got this far, before it gave the part: see
 // origin.Note. Such a position is one byte past a record's end. Programs that do not know this ask for one record more, which has come.
 func (p *Part) Recorded() bool {
-	return p.Exact && p.Position.LSN%recordAlignment == 1 && p.Position.LSN > 1
+	return p.Exact && !p.IsTicket() && p.Position.LSN%recordAlignment == 1 && p.Position.LSN > 1
 }
 
 // Place returns a part's position as it would be with no such record.
@@ -117,12 +140,12 @@ func Unrecorded(text string) string {
 
 // lacksItsRecord reports whether Unrecorded made a part. It lies two bytes past a record's end.
 func (p *Part) lacksItsRecord() bool {
-	return p.Exact && p.Position.LSN%recordAlignment == 2 && p.Position.LSN > 2
+	return p.Exact && !p.IsTicket() && p.Position.LSN%recordAlignment == 2 && p.Position.LSN > 2
 }
 
 // Confirmed reports whether a quorum's replicas had all the log up to a writer's part when it was given. One that lacks
 // its record can lie past that, by the commits of others. So can any of release 0.4's Go client.
-func (p *Part) Confirmed() bool { return p.Exact && !p.lacksItsRecord() }
+func (p *Part) Confirmed() bool { return p.Exact && !p.IsTicket() && !p.lacksItsRecord() }
 
 // unread is set in the LSN with which freshet.token makes an open part.
 const unread wal.LSN = 1 << 47
@@ -132,6 +155,7 @@ func (p *Part) Unread() bool { return p.Open() && p.Position.LSN&unread != 0 }
 
 // MakeOpen turns a part into an unread one, which still asks for every write that it did.
 func (p *Part) MakeOpen() {
+	p.Kind, p.ID, p.First, p.End = Positional, 0, 0, 0
 	p.Position = wal.Position{LSN: p.Position.LSN | unread}
 	p.Incarnation, p.Exact, p.Database = max(p.Incarnation, IncarnationOf(0)), false, 0
 }
@@ -164,7 +188,12 @@ type scanner struct {
 
 // part reads up to the next comma.
 func (s *scanner) part(p *Part) error {
-	if rest := s.text[s.at:]; len(rest) < len(prefix) || string(rest[:len(prefix)]) != prefix {
+	switch rest := s.text[s.at:]; string(rest[:min(len(rest), len(prefix))]) {
+	case prefix:
+	case ticketPrefix:
+		s.at += len(ticketPrefix)
+		return s.ticket(p)
+	default:
 		return ErrFormat
 	}
 	s.at += len(prefix) - 1
@@ -172,13 +201,15 @@ func (s *scanner) part(p *Part) error {
 	epoch, log := s.number(10, math.MaxUint64), s.number(10, math.MaxUint32)
 	lsn := s.number(16, math.MaxUint64)
 	key := s.key()
-	if s.failed || !p.setFields(epoch, log) || s.at < len(s.text) && s.text[s.at] != ',' {
+	if s.failed || !p.setFields(epoch, log) || !s.endsPart() {
 		return ErrMalformed
 	}
 	p.setLSNField(lsn)
 	p.Key = key
 	return nil
 }
+
+func (s *scanner) endsPart() bool { return s.at == len(s.text) || s.text[s.at] == ',' }
 
 // dot reads the dot that starts a field, if there is one.
 func (s *scanner) dot() bool {
@@ -250,11 +281,18 @@ func Append(dst []byte, parts []Part) []byte {
 }
 
 func (p *Part) appendTo(dst []byte) []byte {
+	if p.IsTicket() {
+		return p.appendTicket(dst)
+	}
 	epoch, log := p.fields()
 	dst = strconv.AppendUint(append(dst, prefix...), uint64(p.Shard), 10)
 	dst = strconv.AppendUint(append(dst, '.'), epoch, 10)
 	dst = strconv.AppendUint(append(dst, '.'), log, 10)
 	dst = strconv.AppendUint(append(dst, '.'), p.lsnField(), 16)
+	return p.appendKey(dst)
+}
+
+func (p *Part) appendKey(dst []byte) []byte {
 	if len(p.Key) > 0 {
 		dst = append(append(dst, '.'), p.Key...)
 	}

@@ -47,7 +47,7 @@ func TestMalformedTokensAreRefused(t *testing.T) {
 			t.Errorf("%q: %v", text, err)
 		}
 	}
-	if _, err := token.Parse(nil, []byte("f2.0.1.1.5")); !errors.Is(err, token.ErrFormat) {
+	if _, err := token.Parse(nil, []byte("f3.0.1.1.5")); !errors.Is(err, token.ErrFormat) {
 		t.Errorf("another format: %v", err)
 	}
 	if _, err := token.Parse(nil, bytes.Repeat([]byte{','}, token.MaxBytes+1)); !errors.Is(err, token.ErrTooLong) {
@@ -142,8 +142,11 @@ func FuzzNothingWeakensAToken(f *testing.F) {
 			if _, ok := token.DecodeKey(nil, part.Key); !ok {
 				t.Fatalf("%q passed for a key", part.Key)
 			}
+			if part.IsTicket() {
+				continue // FuzzNoTicketIsDropped has those.
+			}
 			if !slices.ContainsFunc(compact, func(c token.Part) bool {
-				return c.Shard == part.Shard && c.Position.Timeline == part.Position.Timeline && c.Epoch >= part.Epoch &&
+				return !c.IsTicket() && c.Shard == part.Shard && c.Position.Timeline == part.Position.Timeline && c.Epoch >= part.Epoch &&
 					c.Incarnation == part.Incarnation && c.Exact == part.Exact &&
 					c.Position.LSN >= part.Position.LSN && (len(c.Key) == 0 || bytes.Equal(c.Key, part.Key))
 			}) {
