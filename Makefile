@@ -14,7 +14,7 @@ OLDER_POSTGRES = 16 17
 LINT_VERSION = v2.16.0
 GOLANGCI_LINT ?= $(shell command -v golangci-lint || echo $(GO) run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION))
 
-.PHONY: build binary postgres compiled tools compare audit demo lint lint-when-idle dist clean $(CLIENT_CHECKS)
+.PHONY: build binary postgres compiled tools compare compare-hits audit demo lint lint-when-idle dist clean $(CLIENT_CHECKS)
 .PHONY: test test-all test-rest test-quick test-servers test-packages test-e2e test-simulator test-simulator-race test-flaws
 .PHONY: test-surroundings test-timed test-releases test-chart test-clients test-baseline
 
@@ -139,6 +139,11 @@ ARGS ?= workloads/tramline.yaml $(addprefix workloads/faults/,failover.yaml lag.
 compare: postgres
 	CGO_ENABLED=0 $(GO) -C baseline build -o ../bin/ ./cmd/...
 	scripts/with-peers bin/compare $(ARGS)
+
+# Compares hits alone: their CPU time on one core, and their waits beside a feed. For the choices: HITSFLAGS=--help
+compare-hits: postgres
+	CGO_ENABLED=0 $(GO) -C baseline build -o ../bin/ ./cmd/hits
+	scripts/with-peers bin/hits $(HITSFLAGS)
 
 # Checks the promises from outside, under faults. AUDITFLAGS='-seed 7' varies it.
 audit: postgres

@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/freshet/freshet/baseline/prefetch"
 )
 
 // A row is a sequence word, the key, the body, and the key again. Tramline's mean row, with its key, is about this long.
@@ -56,16 +58,13 @@ func (t *table) find(key uint64) []byte {
 	panic("no such row")
 }
 
-//go:noescape
-func prefetch(at unsafe.Pointer, lines int)
-
 // touch starts the memory reads of several keys together, so that their waits overlap.
 func (t *table) touch(keys []uint64) {
 	for _, key := range keys {
-		prefetch(unsafe.Pointer(t.cell(mix(key))), 1)
+		prefetch.Lines(unsafe.Pointer(t.cell(mix(key))), 1)
 	}
 	for _, key := range keys {
-		prefetch(unsafe.Pointer(&t.row(*t.cell(mix(key)))[0]), rowBytes/64)
+		prefetch.Lines(unsafe.Pointer(&t.row(*t.cell(mix(key)))[0]), rowBytes/64)
 	}
 }
 
