@@ -2,3 +2,47 @@
 
 **The question.** At Tramline's whole size, which machines compute, send or wait in each phase of `workloads/tramline-real.yaml`, and why are the last ones last?
 The nodes and generators took about 60 cores in [the last such run](real-size.md), without the databases, so one machine of 32 cannot say. That run did not sample its machines.
+
+## The machines and the method
+
+There were 75 virtual machines with [a tunnelled network](scale.md#the-machines): 32 of 8 cores with six members each, 20 of 8 for nodes, 20 of 8 for generators, and 3 of 2 for etcd.
+The run had `--copies all --cache-mb 1280 --apps 10 --tick 1ms`, over sockets. Each machine recorded `/proc/stat`, `/proc/net/dev`, its processes' times and its node's metrics once a second.
+
+The limits are sums. A cold start needs 3 million rows at 64 times 4,000 a second, which is 12 s. A read needs one round trip, 2 ms when idle.
+A warm node must send about 60 MB/s of answers and 38 of feed, and [the roofline](roofline.md) for nodes and clients together is 10 cores.
+
+## Before any speed work: 6cb7b01c
+
+One run. It had no violation, and no shard got over 3,917 origin reads in a second. **But the tier never became warm, and refused a quarter of all reads.**
+These machines were slower than those of earlier runs, and we did not run release 0.5 on them. So the run does not say whether the code had become worse.
+
+| Phase | Limit | Half of the nodes; 90%; the last | A node's machine, in cores of 8 (median) | Why the last were last |
+| --- | --- | --- | --- | --- |
+| Cold, to 1 million entries | 4 s | 8; 9; 10 s | 3.4 in programs, 3.2 in the kernel, 1.2 idle, none on disk. It sent 234 MB/s. | The last one's host took 2.1 of its cores. |
+| To 2 million | 8 s | 18; 19; 23 s | 2.8, 2.9 and 2.1. It sent 197 MB/s. | The same |
+| To 2.5 million | 10 s | 30; 32; 32 s | 3.2, 2.8 and 1.8. It sent 189 MB/s. | There was no tail: all waited for their links. |
+| To 95% absorbed | 12 s | Never | 3.3, 2.7 and 1.7, with no fault. It sent 184 MB/s. | |
+
+| Single requests, with no fault | Limit | Typical | Slowest 1% |
+| --- | --- | --- | --- |
+| A bare round trip beside the load | 2 ms | 68 ms | 745 ms |
+| A read, at the application | The same | 287 ms | Refused |
+| A hit, inside a node | 0.001 ms | 0.1 ms | 10 to 25 ms |
+| A miss that was answered, inside a node | 4 ms | 250 to 500 ms | 0.5 to 1 s |
+
+| Cores in all, after warm-up | Nodes | Generators, with the client library | Probes | Decoding | Fills | Writers |
+| --- | --- | --- | --- | --- | --- | --- |
+| | 68 | 63 | 6.4 | 11.4 | 10.3 | 53 |
+
+A database's machine had 2.2 cores idle and 0.3 waiting for its disk, and a generator's had 2.9 idle.
+
+**The machines mostly waited for the nodes' links.** The tunnel's process stayed at 1.0 core on every node's machine, which we take for its limit, and a link then carried about 185 MB/s.
+That is nearly twice what a warm node needs. Freshet filled the rest itself, in a loop that did not end:
+
+1. Each fill goes to all 19 peers. At 145,000 fills a second, that is 88 MB/s from each node.
+2. The feed waits behind those in the same connection. At any moment the horizons of about a tenth of the shards were too old.
+3. Every read of such a shard is a miss, though every node holds its row. Only one fill in six added an entry.
+
+Hedges added 15% to the reads, while no node was quicker than another. In a node's profile, removing waiting reads from their queue took 8%.
+
+So the remedy is in how nodes share a link, and not in a faster hit: the feed must go first, and a fill only where it is needed.
