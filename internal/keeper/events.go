@@ -37,6 +37,7 @@ func (k *Keeper) Probed(now clock.Instant, member int, sample origin.Sample) {
 	if !k.config.Spec.Members[member].Out {
 		k.guard.Probed(now, member, &sample)
 		k.stream.Probed(now, member, &sample, shared, forked)
+		k.feed.Probed(member, &sample)
 	}
 }
 

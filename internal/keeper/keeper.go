@@ -102,6 +102,7 @@ func (k *Keeper) Step(now clock.Instant) clock.Instant {
 	}
 	k.alarm.At = k.nextSweep
 	k.stream.Step(now)
+	k.feed.StepPages(now)
 	k.guard.Step(now)
 	k.feed.Step(now, k.describe)
 	k.prober.Step(now, &k.needs)

@@ -41,10 +41,14 @@ func (n *needs) Question(now clock.Instant, member int) origin.Question {
 		n.guard.LoseLocks(member)
 		return origin.Question{}
 	}
-	return origin.Question{
+	question := origin.Question{
 		Locks: n.guard.LocksFor(now, member), Admit: n.ledger.Leadership.Admits(member), History: n.ledger.Leadership.History(),
 		DDL: n.stream.AsksForDDL(member), Shown: n.guard.AsksForShown(now, member),
 	}
+	if member == n.ledger.Leadership.Primary() {
+		question.Page = n.nodes.PageToRead(now)
+	}
+	return question
 }
 
 func (n *needs) Record() bool { return n.guard.ReliesOnRecord() }

@@ -11,7 +11,11 @@ import (
 
 // ParseSnapshot reads the text of a pg_snapshot, such as 10:20:10,14,15.
 func ParseSnapshot(text string) (origin.Snapshot, error) {
-	_, ids, _ := strings.Cut(text, ":")
+	first, ids, _ := strings.Cut(text, ":")
+	oldest, err := strconv.ParseUint(first, 10, 64)
+	if err != nil {
+		return origin.Snapshot{}, fmt.Errorf("parse snapshot %q: %w", text, err)
+	}
 	var xids []origin.XID
 	for id := range strings.FieldsFuncSeq(ids, func(r rune) bool { return r == ':' || r == ',' }) {
 		xid, err := strconv.ParseUint(id, 10, 64)
@@ -23,7 +27,7 @@ func ParseSnapshot(text string) (origin.Snapshot, error) {
 	if len(xids) == 0 {
 		return origin.Snapshot{}, fmt.Errorf("parse snapshot %q: no upper bound", text)
 	}
-	return origin.Snapshot{Next: xids[0], Running: xids[1:]}, nil
+	return origin.Snapshot{Oldest: origin.FullXID(oldest), Next: xids[0], Running: xids[1:]}, nil
 }
 
 var (

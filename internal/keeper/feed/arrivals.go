@@ -36,3 +36,13 @@ func (as arrivals) before(at clock.Instant) clock.Instant {
 	}
 	return 0
 }
+
+// reached returns the first instant of the keeper's by which the node's clock is known to have reached a reading. It is zero for zero.
+func (as arrivals) reached(sent clock.Instant) clock.Instant {
+	if sent == 0 {
+		return 0
+	} else if i := sort.Search(len(as), func(i int) bool { return as[i].sent >= sent }); i < len(as) {
+		return as[i].received
+	}
+	return clock.Never
+}

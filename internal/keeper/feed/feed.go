@@ -32,6 +32,7 @@ type Feed struct {
 	nodes  *Nodes
 	// lookingBack says that the log is being read for some node.
 	lookingBack bool
+	tickets     tickets
 }
 
 // Describe returns the parts of a report that are not about the log.
@@ -45,12 +46,13 @@ func New(alarm *clock.Alarm, ledger *proof.Ledger, prober *prober.Prober, stream
 // Step sends each node the feed that is due, and a report without a feed if it is owed an answer.
 func (f *Feed) Step(now clock.Instant, describe Describe) {
 	f.nodes.followers, f.nodes.waiting = 0, 0
-	defer func() { f.nodes.shared = piece{} }()
+	defer func() { f.nodes.shared, f.nodes.listed = piece{}, listed{} }()
 	f.stepLookbacks()
 	for _, n := range f.nodes.list {
 		n.reportDue = n.reportDue || f.dialed(n)
+		f.findCommits(now, n)
 		for feed := f.nextFeed(now, n); feed != nil || n.reportDue; feed = f.nextFeed(now, n) {
-			f.nodes.Send(n, protocol.Message{Report: f.newReport(now, n, feed, describe), Unawaited: !n.reportDue && n.need == 0})
+			f.nodes.Send(n, protocol.Message{Report: f.newReport(now, n, feed, describe), Unawaited: !n.reportDue && !n.waits()})
 			n.reportDue, n.polled = false, 0
 		}
 		if n.follows {
@@ -58,7 +60,8 @@ func (f *Feed) Step(now clock.Instant, describe Describe) {
 		}
 		if n.need <= n.sent || n.provenAt >= n.needSince || now.Sub(n.needSince) > protocol.Bound {
 			n.need = 0
-		} else {
+		}
+		if n.waits() {
 			f.nodes.waiting++
 		}
 	}
@@ -89,6 +92,7 @@ func (f *Feed) nextFeed(now clock.Instant, n *Node) *protocol.Feed {
 		return nil
 	}
 	feed := &protocol.Feed{Follow: n.follow, From: n.sent, To: to, Commits: commits, Bytes: bytes, Landmark: f.stream.Landmark(to)}
+	feed.Listed = f.listCommits(feed.From, feed.To)
 	feed.Before, feed.Last = l.LastCommit(feed.From), l.LastCommit(feed.To)
 	n.unapplied.take(to, bytes)
 	if n.sent = to; to == l.Checked && bytes > 0 && now >= due {

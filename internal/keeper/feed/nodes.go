@@ -35,6 +35,8 @@ type Nodes struct {
 	followers, waiting int
 	// shared is the last piece for a node that holds every slot. It lasts for one round of reports.
 	shared piece
+	listed listed
+	pages  pages
 	// drops are the latest that any of them has told of.
 	drops protocol.Drops
 	// lineage is all that they have told of the primary's earlier runs.
@@ -82,6 +84,7 @@ type Node struct {
 	// gap is set while it asks for a feed from before the log.
 	gap      stream.Gap
 	lookback lookback
+	tickets  ticketHolder
 
 	// Since needSince its reads have waited for the feed to reach need, or for a proof as new as
 	// that. provenAt is the last proof that it was told of.

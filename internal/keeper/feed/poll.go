@@ -44,6 +44,8 @@ func (f *Feed) Polled(now clock.Instant, n *Node, poll *protocol.Poll) {
 	f.hearLineage(n, poll.Lineage)
 	f.noteGap(n, poll)
 	n.noteLookback(poll.Lookback)
+	n.notePage(poll.Page)
+	n.tickets.stamp = poll.TicketStamp
 	f.stream.HeardWritersEnded(poll.WritersEnded, poll.Facts)
 	f.prober.Beware(poll.Astray)
 	f.ledger.Durability.HearAlone(now, poll.Alone)
@@ -65,9 +67,10 @@ func (f *Feed) Polled(now clock.Instant, n *Node, poll *protocol.Poll) {
 	if need != 0 {
 		n.need, n.needSince = max(n.need, need), now
 	}
-	if need <= f.log.Checked {
+	awaitsCommits := f.noteCommits(now, n, poll)
+	if need <= f.log.Checked && !awaitsCommits {
 		n.reportDue, n.polled = true, poll.Sent
-	} else if need == wal.Never || primary || poll.Prove {
+	} else if need > f.log.Checked && (need == wal.Never || primary || poll.Prove) {
 		f.prober.UrgeRound(now)
 	}
 }

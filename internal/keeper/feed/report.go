@@ -12,6 +12,7 @@ func (f *Feed) newReport(now clock.Instant, n *Node, feed *protocol.Feed, descri
 		LogIdentity: f.logIdentity(n), ProofState: f.proofState(n), FactsState: f.factsState(n), FeedState: f.stream.FeedState(now),
 	}
 	report.Feed, report.Scouted, report.Verdict = feed, f.scouted(n), f.stream.Verdict(n.gap)
+	report.TicketState = f.ticketState(n, &report.Incarnation)
 	report.Health, report.GuardState = describe(now)
 	return report
 }

@@ -62,6 +62,7 @@ type grant struct {
 func (gd *Guard) stepLeases(now clock.Instant) {
 	ls := &gd.leases
 	gd.payDebts(now)
+	gd.payForPage(now)
 	if gd.locked.due(now, gd.alarm.By) || ls.recheck {
 		ls.recheck = false
 		ls.unconfirmed = slices.DeleteFunc(ls.unconfirmed, func(g *grant) bool { return gd.confirm(now, g) })
@@ -97,6 +98,26 @@ func (gd *Guard) stepLeases(now clock.Instant) {
 		gd.alarm.By(now)
 		return true
 	})
+}
+
+// payForPage lets the primary's next probe read a page of statuses. That goes before the fills, since many sessions wait for one page.
+func (gd *Guard) payForPage(now clock.Instant) {
+	if !gd.nodes.PageDue() {
+		return
+	}
+	primary := gd.ledger.Leadership.Primary()
+	if payer := gd.payer(now, 1); payer != nil {
+		stretch := gd.stretch(now, primary, payer)
+		payer.take(now, 1, stretch)
+		gd.leases.granted++
+		gd.nodes.PagePaid(now, (PermitLife+stretch)/2) // The other half is for the probe's way there.
+		gd.prober.Urge(now, primary)
+	}
+}
+
+// stretch is how much longer a permit lasts for a distant member. It must expire before another keeper can take the share over.
+func (gd *Guard) stretch(now clock.Instant, member int, payer *share) time.Duration {
+	return min(stretchFor(gd.prober.RoundTrip(member)), payer.heldUntil.Sub(now))
 }
 
 func (gd *Guard) grantQueued(now clock.Instant) {
@@ -215,8 +236,7 @@ func (gd *Guard) grant(now clock.Instant, d *demand, payer *share, table *origin
 	ls, m := &gd.leases, gd.ledger.Member(member)
 	ls.lastID++
 	ls.lastMember, ls.unanswered[member] = member, cmp.Or(ls.unanswered[member], now)
-	// A distant member needs a longer permit, but it must expire before another keeper can take the share over.
-	stretch := min(stretchFor(gd.prober.RoundTrip(member)), payer.heldUntil.Sub(now))
+	stretch := gd.stretch(now, member, payer)
 	life := PermitLife + stretch
 	g := &grant{
 		demand: d, askers: slices.Clone(d.askers), permit: payer.take(now, table.Permits(), stretch), member: member, run: m.Started, ownHorizonAt: basis.At, issuedAt: now,

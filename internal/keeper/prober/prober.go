@@ -104,6 +104,9 @@ func (pr *Prober) Step(now clock.Instant, needs Needs) {
 // UrgeRound has every member asked again soon.
 func (pr *Prober) UrgeRound(now clock.Instant) { pr.round = now }
 
+// Urge has one member asked again soon.
+func (pr *Prober) Urge(now clock.Instant, member int) { pr.members[member].urged = now }
+
 // WantProof has every member asked again soon, unless it has been since an instant.
 func (pr *Prober) WantProof(since clock.Instant) { pr.round = max(pr.round, since) }
 

@@ -27,6 +27,8 @@ const (
 type probe struct {
 	sent     clock.Instant
 	inFlight bool
+	// urged is the latest instant after which someone wants it asked.
+	urged clock.Instant
 	// roundTrip is about the shortest of the recent ones, and so shows the distance rather than the load.
 	roundTrip time.Duration
 	// err is why the last probe failed.
@@ -51,7 +53,7 @@ func (pr *Prober) sendProbes(now clock.Instant, needs Needs) {
 			pr.alarm.By(due)
 			continue
 		}
-		unhurried := p.sent >= pr.round && needs.Haste(i) == Regular
+		unhurried := p.sent >= max(pr.round, p.urged) && needs.Haste(i) == Regular
 		p.sent, p.inFlight = now, true
 		question := needs.Question(now, i)
 		question.Unhurried = unhurried
@@ -90,6 +92,8 @@ func (pr *Prober) probeDue(now clock.Instant, member int, needs Needs) clock.Ins
 		return min(regular, p.sent.Add(max(gap, now.Sub(max(p.stalledSince, pr.round))/4)))
 	}
 	switch {
+	case p.sent < p.urged:
+		return min(regular, p.sent.Add(awaitedGap))
 	case p.sent < pr.round:
 		return min(regular, p.sent.Add(UrgentGap))
 	case out:

@@ -14,6 +14,7 @@ type Continuity struct {
 
 	incarnation protocol.Incarnation
 	restart     restart
+	shown       Shown
 	repromotion repromotion
 	// lastHeld is how far the last primary of an earlier history was seen to have flushed.
 	lastHeld wal.LSN
@@ -51,6 +52,17 @@ func (l *Ledger) Incarnation() protocol.Incarnation {
 	}
 	return incarnation
 }
+
+// Shown is a part of the incarnation's last answer, which its member may since have replaced with another run's.
+type Shown struct {
+	Seen                clock.Instant
+	Snapshot            origin.Snapshot
+	FlushedAfter, After wal.LSN
+	Tickets             *origin.Tickets
+}
+
+// Shown is zero until a primary has answered.
+func (c *Continuity) Shown() *Shown { return &c.shown }
 
 // Leader is the member that last answered as the incarnation.
 func (c *Continuity) Leader() int { return c.leader }
@@ -127,6 +139,7 @@ func (c *Continuity) learnIncarnation(i int) (lost bool) {
 	incarnation.Doubted = !lost && (doubted || same && c.incarnation.Doubted)
 	incarnation.Lost = incarnation.Lost || lost || doubted
 	c.incarnation, c.leader = incarnation, i
+	c.shown = Shown{Seen: primary.Sent, Snapshot: primary.Snapshot, FlushedAfter: primary.FlushedAfter, After: primary.After, Tickets: primary.Tickets}
 	return lost || doubted
 }
 

@@ -67,6 +67,12 @@ type Sample struct {
 	Commits CommitDefault
 	// Snapshot is what a primary showed. It is unset on a replica.
 	Snapshot Snapshot
+	// FlushedAfter is a primary's flush LSN once it had shown that.
+	FlushedAfter wal.LSN
+	// Tickets is immutable. It is nil on a replica, and if the set-up has none.
+	Tickets *Tickets
+	// Page answers Question.Page. It was read before the positions.
+	Page *StatusPage
 	// UnwrittenSince, unless it is zero, is a position past which a primary's log has no commit of a write, as far as Held,
 	// but for those of Dispute. That is immutable, or nil.
 	UnwrittenSince wal.LSN
@@ -123,6 +129,8 @@ type Question struct {
 	DDL bool
 	// Shown does the same for Sample.Shown.
 	Shown bool
+	// Page, if set, is the number of a page for a primary with tickets to read. The origin limit has paid for it.
+	Page *uint64
 	// Unhurried says that nothing waits for the answer. To spare an idle member, the probe may then risk a second round trip.
 	Unhurried bool
 }
@@ -141,15 +149,20 @@ func (l Locks) Without(others Locks) Locks {
 	return l
 }
 
-// Snapshot is pg_current_snapshot(), with the ids cut to 32 bits.
+// Snapshot is pg_current_snapshot(), with all ids but the first cut to 32 bits.
 type Snapshot struct {
-	// Next is the first id that had not finished.
+	// Oldest is the first id that had not finished.
+	Oldest FullXID
+	// Next is past every id that had.
 	Next    XID
 	Running []XID
 }
 
 // Shows reports whether a recently committed transaction was visible.
 func (s Snapshot) Shows(xid XID) bool { return xid.Before(s.Next) && !slices.Contains(s.Running, xid) }
+
+// Full returns one of the snapshot's ids with its epoch.
+func (s Snapshot) Full(xid XID) FullXID { return s.Oldest + FullXID(xid-XID(s.Oldest)) }
 
 // Fingerprint changes with any DDL that touches a cached table, harmless or not, even if it is undone.
 // It is the same on all members of a shard at one position, and covers the tables' configuration.

@@ -1,6 +1,10 @@
 package origin
 
-import "github.com/freshet/freshet/internal/model/wal"
+import (
+	"slices"
+
+	"github.com/freshet/freshet/internal/model/wal"
+)
 
 // These are what a primary tells of tickets. Package ticket has the rules that use them.
 
@@ -24,6 +28,23 @@ type TicketNote struct {
 	Floor, Reach wal.LSN
 	// Every id below Done had ended within the log that the database has.
 	Done FullXID
+}
+
+// Tickets is what a primary knows of the tickets of the runs before its own.
+type Tickets struct {
+	Notes []TicketNote
+	// Pages are read only while the shard owns no bucket, and so may be removed: see PagesToKeep.
+	Pages []StatusPage
+}
+
+// PagesToKeep returns the numbers of the pages that judge a removed shard's tickets, given an id past all of theirs.
+// A run's tickets lie within a page's length of its Done, unless a transaction had been open for that many others when it ended.
+func PagesToKeep(notes []TicketNote, next FullXID) (numbers []uint64) {
+	for _, n := range notes {
+		numbers = append(numbers, n.Done.Page(), min(n.Done+PageIDs, max(next, n.Done)).Page())
+	}
+	slices.Sort(numbers)
+	return slices.Compact(numbers)
 }
 
 // PageIDs is how many transactions a StatusPage has.

@@ -17,6 +17,8 @@ type Snapshot struct {
 	Primary    bool
 	// Through is how far the member had flushed its log, or a replica received it, when it was asked after the snapshot.
 	Through wal.LSN
+	// Inserted is how far a primary had laid out its log by then, flushed or not.
+	Inserted wal.LSN
 }
 
 // Ended reports whether a transaction had committed or aborted. A replica lists no running ids, so only its Xmin counts.

@@ -50,6 +50,7 @@ type known struct {
 	catalog   *origin.Catalog
 	ownership *origin.Ownership
 	notes     []origin.Note
+	tickets   *origin.Tickets
 	writers   writers
 	// once says that nothing is kept beyond one sample.
 	once bool
@@ -93,8 +94,11 @@ func (k *known) load(ctx context.Context, conn *pgconn.PgConn, target postgres.T
 		tables = k.unserved(tables)
 	}
 
-	if k.notes = nil; seen.primary && seen.setUp {
+	if k.notes, k.tickets = nil, nil; seen.primary && seen.setUp {
 		if k.notes, err = loadNotes(ctx, conn); err != nil {
+			return err
+		}
+		if k.tickets, err = seen.session.loadTickets(ctx, ownership); err != nil {
 			return err
 		}
 	}

@@ -167,6 +167,10 @@ func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample 
 func (p *Prober) sample(ctx context.Context, question origin.Question) (origin.Sample, error) {
 	const maxLoads = 3
 	wasLocked := p.session.locked
+	page, err := p.page(ctx, question.Page)
+	if err != nil {
+		return origin.Sample{}, err
+	}
 	var before reading
 	for loads := 0; ; loads++ {
 		if p.known.marks.session == p.session {
@@ -180,6 +184,7 @@ func (p *Prober) sample(ctx context.Context, question origin.Question) (origin.S
 		if err != nil {
 			return origin.Sample{}, err
 		}
+		sample.Page = page
 		now := reading{sample, p.session.watch.unsettled}
 		switch {
 		case seen == p.known.marks && !hurried:
@@ -212,6 +217,7 @@ type reading struct {
 func (p *Prober) complete(ctx context.Context, r reading, wasLocked origin.Locks) (origin.Sample, error) {
 	sample := r.Sample
 	sample.Catalog, sample.Ownership, sample.Notes = p.known.catalog, p.known.ownership, p.known.notes
+	sample.Tickets = p.known.tickets
 	if sample.Recovered == wal.Reset && ruleOutReset(sample.Notes, sample.Segment) {
 		sample.Recovered = 0
 	}

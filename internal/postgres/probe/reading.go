@@ -165,7 +165,7 @@ func (s *connection) place(sample *origin.Sample, before, after positions, rests
 	streamed := before.streams() && after.streams() && before.receiver == after.receiver
 	s.archived = !sample.Primary && after.restores && !streamed
 	if sample.Primary {
-		sample.Inserted = before.inserted
+		sample.Inserted, sample.FlushedAfter = before.inserted, after.replayed
 		return
 	}
 	sample.Held, sample.Backlog = max(before.replayed, before.received), before.received == 0

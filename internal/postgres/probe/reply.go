@@ -106,8 +106,7 @@ func (r *reply) snapshot(sample *origin.Sample) {
 		r.err = errShape
 	}
 	sample.Snapshot, sample.UnusedXID, sample.OldestWriter = snapshot, origin.XID(firstXID+age), 0
-	xmin, _, _ := strings.Cut(row[0], ":")
-	if oldest := origin.XID(r.number(xmin)); oldest.Before(sample.UnusedXID) {
+	if oldest := origin.XID(snapshot.Oldest); oldest.Before(sample.UnusedXID) {
 		sample.OldestWriter = oldest
 	}
 }

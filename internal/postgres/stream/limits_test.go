@@ -126,6 +126,9 @@ func TestCommitsAndSnapshotsAgreeAcrossAWraparoundOfTransactionIDs(t *testing.T)
 	if len(commits) != 33 || commits[0].XID < commits[31].XID || len(commits[32].Changes) != 2001 {
 		t.Fatalf("got %d commits, from id %d", len(commits), commits[0].XID)
 	}
+	if whole := late.Full(late.Next); late.Oldest >= 1<<32 || whole <= 1<<32 || origin.XID(whole) != late.Next {
+		t.Errorf("snapshot %+v ends at %d", late, whole)
+	}
 	for i, commit := range commits {
 		if early.Shows(commit.XID) || late.Shows(commit.XID) != (i < 32) || !snapshot().Shows(commit.XID) {
 			t.Errorf("commit %d has id %d; snapshots %+v and %+v", i, commit.XID, early, late)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
+	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -67,6 +68,10 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 	var s origin.Sample
 	var straddled bool
 	m.query(func() {
+		if question.Page != nil && m.primary && !m.shard.NoTickets {
+			s.Page = m.TicketPage(*question.Page)
+			m.shard.store.observer.OriginRead(m.shard)
+		}
 		straddled = m.straddled(m.tip().after.catalog)
 		s.Locked, s.LockedAnew = m.Locks.setShares(session, question.Locks)
 		m.Locks.setAdmission(session, m.primary && question.Admit.Timeline != 0 && question.Admit.Equal(m.history()))
@@ -89,15 +94,14 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 			return
 		}
 		if m.primary {
-			s.Snapshot.Next, s.UnusedXID = m.tip().nextXID, m.tip().nextXID
+			s.Snapshot, s.FlushedAfter = m.snapshot(), m.receiveLSN()
+			if flaw.On(flaw.EarlyFlush) {
+				s.FlushedAfter = s.Held
+			}
+			s.UnusedXID, s.Tickets = s.Snapshot.Next, m.showTickets(m.visible(nil).ownership)
 			s.Inserted, s.Notes = m.tip().End, m.shownNotes()
 			if !m.clean {
 				s.Recovered = m.resumed
-			}
-			for _, c := range m.waiting {
-				if !c.unannounced() {
-					s.Snapshot.Running = append(s.Snapshot.Running, c.record.XID)
-				}
 			}
 			if open := m.tip().open; len(open) > 0 {
 				s.OldestWriter = open[0].xid
@@ -113,7 +117,9 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 		if question.Shown && m.primary && !slices.ContainsFunc(m.waiting, (*commit).alters) {
 			s.Shown = m.shownThrough(s.Held)
 		}
-		s.NextXID = m.log[m.shown-1].nextXID
+		if s.NextXID = origin.XID(m.log[m.shown-1].nextXID); m.primary {
+			s.NextXID = s.UnusedXID
+		}
 		if straddled || m.straddled(seen.catalog) {
 			for _, table := range m.shard.store.Tables {
 				s.Straddled = append(s.Straddled, table.Name)

@@ -35,9 +35,11 @@ func (k Kind) Synchronous() bool { return k != Async && k != Solo }
 
 // Shard is a primary, its replicas, and the operator who looks after them.
 type Shard struct {
-	Number  keyspace.Shard
-	Kind    Kind
-	Members []*Member
+	// NoTickets says that its set-up is of format 5.
+	NoTickets bool
+	Number    keyspace.Shard
+	Kind      Kind
+	Members   []*Member
 	// Primary is the member promoted last. It may be down, and others may think they are primary.
 	Primary *Member
 	// StreamDelay is how far logical decoding runs behind, on every member.
@@ -139,14 +141,14 @@ func (m *Member) Followed(history wal.History) bool {
 func newShard(store *Store, number keyspace.Shard, kind Kind) *Shard {
 	s := &Shard{Number: number, Kind: kind, store: store}
 	first := &Record{
-		// Transaction ids wrap around within a run.
+		// Transaction ids wrap around within a run, and so also reach another page of statuses.
 		Commit: origin.Commit{End: wal.LSN(1<<24 + store.loop.IntN(1000)&^7), XID: math.MaxUint32 - origin.XID(store.loop.IntN(200))},
 		Shard:  s, Replicated: true, Acknowledged: true,
 		history: &wal.History{System: wal.SystemID(1000 + number), Timeline: 1},
 		after:   contents{catalog: store.newCatalog(origin.TableVersion{Shape: 1}), ownership: &origin.Ownership{Shard: number, Epoch: 1, KeepsReceipts: true}},
 	}
 	first.after.interlock = interlock{seal: store.newSeal(), admitted: 1}
-	first.nextXID = xidAfter(first.XID)
+	first.nextXID = xidAfter(origin.FullXID(first.XID))
 	for i := range 3 {
 		m := s.newMember(fmt.Sprintf("s%dm%d", number, i), []*Record{first})
 		s.Members = append(s.Members, m)

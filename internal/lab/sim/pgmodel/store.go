@@ -123,7 +123,7 @@ type Record struct {
 	// interrupts is where it begins, if a server wrote it as it stopped, recovered or was promoted. Otherwise it is zero.
 	interrupts wal.LSN
 	// nextXID and open are as of the record's end, and ends is the open transaction that it commits.
-	nextXID origin.XID
+	nextXID origin.FullXID
 	open    []*Transaction
 	ends    *Transaction
 	// The stream lacks the changes of an unpublished commit, and has wrong rows for a mislabelled one.
@@ -140,9 +140,9 @@ type Record struct {
 	notes    []origin.Note
 	// guardedFrom is as in origin.Note.
 	guardedFrom wal.LSN
-	// tickets is as of the record's end, and commits is the transaction with a ticket that it commits, or zero.
-	tickets *ticketLog
-	commits ticket.ID
+	// tickets is as of the record's end. commits is the transaction with a ticket that it commits, and bears one whose id it has. Either may be zero.
+	tickets        *ticketLog
+	commits, bears ticket.ID
 	// Run is the one that wrote it.
 	Run token.Incarnation
 }

@@ -9,17 +9,10 @@ import (
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
-// Transactions that take tickets have ids of their own in this model. Unlike a Record's XID, such an id is given
-// out before any record bears it, and many records bear none. So a primary that lacks the record gives the id out again.
-
-// firstID lies just before the end of a page of statuses.
-const firstID = ticket.PageIDs - 40
-
-// ticketLog is what a log says of those transactions. It is immutable.
+// ticketLog is what a log says of the transactions that take tickets. It is immutable.
 type ticketLog struct {
-	// nextID is past every id that a record bears, and ended past every one that a record ends.
-	nextID, ended ticket.ID
-	// open has the ids below nextID that have not ended.
+	// ended is past every one that a record ends, and open has those that were running then.
+	ended    ticket.ID
 	open     []ticket.ID
 	prepared []*Ticketed
 	notes    []ticketNote
@@ -36,60 +29,26 @@ type ticketNote struct {
 // ticketLog returns a copy that the caller may change.
 func (r *Record) ticketLog() *ticketLog {
 	if r.tickets == nil {
-		return &ticketLog{nextID: firstID, ended: firstID}
+		return new(ticketLog)
 	}
 	log := *r.tickets
 	log.open, log.prepared, log.notes = slices.Clone(log.open), slices.Clone(log.prepared), slices.Clone(log.notes)
 	return &log
 }
 
-// transactionIDs is a primary's memory of them, which lasts for one run.
-type transactionIDs struct {
-	run     int
-	next    ticket.ID
-	running []ticket.ID
-	// stalled counts the slow writers.
-	stalled int
-}
-
-// transactions returns a primary's ids. Of an earlier run's, only the prepared ones are still running.
-func (m *Member) transactions() *transactionIDs {
-	if m.ids.run != m.run {
-		log := m.tip().ticketLog()
-		m.ids = transactionIDs{run: m.run, next: log.nextID}
-		for _, t := range log.prepared {
-			m.ids.running = append(m.ids.running, t.id)
-		}
-	}
-	return &m.ids
-}
-
-func (ids *transactionIDs) end(id ticket.ID) {
-	ids.running = slices.DeleteFunc(ids.running, func(running ticket.ID) bool { return running == id })
-}
-
-// bearing returns the log's state after one more record, which bears an id.
-func (m *Member) bearing(id ticket.ID) *ticketLog {
-	log, running := m.tip().ticketLog(), m.transactions().running
-	for ; log.nextID <= id; log.nextID++ {
-		log.open = append(log.open, log.nextID)
-	}
-	log.open = slices.DeleteFunc(log.open, func(open ticket.ID) bool { return !slices.Contains(running, open) })
-	return log
-}
-
-// ending returns the log's state after a record that commits or aborts a transaction.
-func (m *Member) ending(t *Ticketed) *ticketLog {
-	log := m.bearing(t.id)
-	log.open = slices.DeleteFunc(log.open, func(open ticket.ID) bool { return open == t.id })
+// ending makes a record end a transaction.
+func (m *Member) ending(t *Ticketed, r *Record) *Record {
+	ids, log := m.transactions(), m.tip().ticketLog()
+	ids.end(t.id)
 	log.prepared = slices.DeleteFunc(log.prepared, func(prepared *Ticketed) bool { return prepared == t })
-	log.ended = max(log.ended, t.id+1)
-	return log
+	log.ended, log.open = max(log.ended, t.id+1), slices.Clone(ids.running)
+	r.tickets, r.bears = log, t.id
+	return r
 }
 
 // logLazily adds a record that nobody flushes, unless another session happens to.
-func (m *Member) logLazily(log *ticketLog) {
-	m.insert(&Record{tickets: log})
+func (m *Member) logLazily(r *Record) {
+	m.insert(r)
 	if m.loop.Chance(0.5) {
 		m.flush()
 	} else {
@@ -108,12 +67,12 @@ type Ticketed struct {
 
 // BeginTicketed takes an id and logs nothing. It returns nil if it cannot.
 func (m *Member) BeginTicketed() *Ticketed {
-	if !m.passes() {
+	if !m.passes() || m.shard.NoTickets {
 		return nil
 	}
 	ids := m.transactions()
-	t := &Ticketed{member: m, run: m.run, id: ids.next}
-	ids.next, ids.running = ids.next+1, append(ids.running, t.id)
+	t := &Ticketed{member: m, run: m.run, id: ids.take()}
+	ids.running = append(ids.running, t.id)
 	return t
 }
 
@@ -128,7 +87,7 @@ func (t *Ticketed) Then(d time.Duration, step func()) {
 func (t *Ticketed) Ticket(done func(ticket.Part)) {
 	m := t.member
 	if !flaw.On(flaw.NoMessage) {
-		m.logLazily(m.bearing(t.id))
+		m.logLazily(&Record{tickets: m.tip().ticketLog(), bears: t.id})
 	}
 	part := ticket.Part{
 		Kind: ticket.Pending, Shard: m.shard.Number, Epoch: m.visible(nil).ownership.Epoch, Timeline: m.timeline(),
@@ -152,7 +111,7 @@ func (m *Member) storeInNote(store func(*ticketNote)) {
 		log.notes = append(log.notes, ticketNote{run: m.TicketRun()})
 	}
 	store(&log.notes[len(log.notes)-1])
-	m.logLazily(log)
+	m.logLazily(&Record{tickets: log})
 }
 
 // storeReach stores the log's end as the reach and then as the spare. It does so again if other log came between.
@@ -198,30 +157,26 @@ func (t *Ticketed) storeReach(attempts int, done func()) {
 
 // Abort rolls the transaction back.
 func (t *Ticketed) Abort() {
-	t.member.logLazily(t.member.ending(t))
-	t.member.transactions().end(t.id)
+	t.member.logLazily(t.member.ending(t, new(Record)))
 }
 
 // Commit writes those of the keys that it can, which may be none. done is called if the commit is acknowledged.
 func (t *Ticketed) Commit(keys []*Key, done func(*Record)) { t.commitOn(t.member, keys, done) }
 
 func (t *Ticketed) commitOn(m *Member, keys []*Key, done func(*Record)) {
-	r := m.change(keys, nil, m.tip().after)
-	r.tickets, r.commits, t.keys = m.ending(t), t.id, []*Key{}
+	r := m.ending(t, m.change(keys, nil, m.tip().after))
+	r.commits, t.keys = t.id, []*Key{}
 	for _, v := range r.Versions {
 		t.keys = append(t.keys, v.Key)
 	}
-	m.commit(r, func(Receipt) {
-		m.transactions().end(t.id)
-		done(r)
-	})
+	m.commit(r, func(Receipt) { done(r) })
 }
 
 // Prepare makes the transaction outlive its run.
 func (t *Ticketed) Prepare() {
-	log := t.member.bearing(t.id)
+	log := t.member.tip().ticketLog()
 	log.prepared = append(log.prepared, t)
-	t.member.append(&Record{tickets: log})
+	t.member.append(&Record{tickets: log, bears: t.id})
 }
 
 // PreparedTicketed returns the transactions that a primary could commit.
@@ -240,7 +195,6 @@ func (t *Ticketed) CommitPrepared(keys []*Key, done func(*Record)) {
 		keys = t.keys
 	}
 	if slices.Contains(m.PreparedTicketed(), t) && !slices.ContainsFunc(keys, m.blocked) {
-		m.transactions() // A new run takes the transaction over before the log ends it.
 		t.commitOn(m, keys, done)
 	}
 }

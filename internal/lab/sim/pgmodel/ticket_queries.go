@@ -27,9 +27,7 @@ func (m *Member) ProbeTickets(reply func(TicketProbe)) {
 		return
 	}
 	probe, earlyFlush := TicketProbe{Run: m.TicketRun(), Snapshot: m.primarysSnapshot()}, m.receiveLSN()
-	for _, n := range m.tip().ticketLog().notes {
-		probe.Notes = append(probe.Notes, ticket.Note{Run: n.run, Reach: max(n.reach, n.spare), Done: n.done})
-	}
+	probe.Notes = m.endedRuns()
 	m.later(m.loop.Between(0, 5*time.Millisecond), func() {
 		probe.Snapshot.Through, probe.Log, probe.Everywhere = m.receiveLSN(), m.FlushedLog(), m.receiveLSN()
 		if flaw.On(flaw.EarlyFlush) {
@@ -47,8 +45,31 @@ func (m *Member) ProbeTickets(reply func(TicketProbe)) {
 func (m *Member) FlushedLog() []*Record { return slices.Clip(m.log[:m.flushed()]) }
 
 func (m *Member) primarysSnapshot() ticket.Snapshot {
-	ids := m.transactions()
-	return ticket.Snapshot{Xmin: slices.Min(append(slices.Clip(ids.running), ids.next)), Xmax: ids.next, Running: slices.Clone(ids.running), Primary: true}
+	return ticket.SnapshotOf(m.snapshot(), 0, 0)
+}
+
+// endedRuns returns a primary's notes of the runs before its own.
+func (m *Member) endedRuns() (notes []ticket.Note) {
+	for _, n := range m.tip().ticketLog().notes {
+		if !m.owns(n) {
+			notes = append(notes, ticket.Note{Run: n.run, Reach: max(n.reach, n.spare), Done: n.done})
+		}
+	}
+	return notes
+}
+
+// showTickets returns a primary's origin.Sample.Tickets.
+func (m *Member) showTickets(ownership *origin.Ownership) *origin.Tickets {
+	if m.shard.NoTickets {
+		return nil
+	}
+	tickets := &origin.Tickets{Notes: m.endedRuns()}
+	if len(tickets.Notes) > 0 && len(ownership.Owned()) == 0 {
+		for _, number := range origin.PagesToKeep(tickets.Notes, m.transactions().next) {
+			tickets.Pages = append(tickets.Pages, *m.TicketPage(number))
+		}
+	}
+	return tickets
 }
 
 // ReplicasSnapshot returns that of a replica which has only a primary's log. It lists no running ids.

@@ -49,12 +49,8 @@ func (m *Member) insert(r *Record) {
 	}
 	m.shard.diverged = m.shard.diverged || r.Lost && !m.beside
 	// With few sizes, the two sides of a fork often end records at the very same LSN.
-	r.End, r.nextXID = last.End+minRecordBytes*wal.LSN(1+m.loop.IntN(2)), xidAfter(last.nextXID)
-	if r.kind == runningXacts {
-		r.nextXID = last.nextXID
-	} else if r.ends == nil {
-		r.XID = last.nextXID
-	}
+	r.End = last.End + minRecordBytes*wal.LSN(1+m.loop.IntN(2))
+	m.identify(r)
 	r.open = slices.DeleteFunc(slices.Clone(last.open), func(t *Transaction) bool { return t == r.ends || t.member != m || t.run != m.run })
 	r.tickets = cmp.Or(r.tickets, last.tickets)
 	if r.history == nil {
@@ -76,9 +72,6 @@ func (m *Member) insert(r *Record) {
 	m.log, m.partial = append(m.log, r), 0
 	m.shown = len(m.log)
 }
-
-// xidAfter skips the three ids that PostgreSQL never gives out.
-func xidAfter(xid origin.XID) origin.XID { return max(xid+1, 3) }
 
 func (m *Member) writable() bool { return m.primary && m.active() }
 
