@@ -26,7 +26,8 @@ and schema freshet. Run it on the shard's primary as a superuser or as the table
 whenever the tables or acks in the configuration change.
 
 It changes nothing itself. If routing.initial_shards is stated, it asks the other shards which of this
-one's first buckets have moved, so that a shard which is added again does not claim them.`,
+one's first buckets have moved, so that a shard which is added again does not claim them.
+It also asks whether they give tickets, and a new shard does as they do.`,
 		Example: `  freshet setup --config freshet.yaml --shard 0 | psql -v ON_ERROR_STOP=1 "$PRIMARY_URL"`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -52,11 +53,14 @@ one's first buckets have moved, so that a shard which is added again does not cl
 			if err != nil {
 				node = &config.Node{Name: "setup", Spec: spec}
 			}
-			if shard < spec.Routing.InitialShards {
+			if spec.Routing.InitialShards > 0 {
 				spec, _ = withMembers(cmd.Context(), node) // shards that do not answer are left out
 			}
-			moved := doctor.Moved(cmd.Context(), spec, keyspace.Shard(shard), node.Logins)
-			_, err = io.WriteString(cmd.OutOrStdout(), setup.SQL(spec, keyspace.Shard(shard), role, moved...))
+			peers := setup.Peers{
+				Moved:   doctor.Moved(cmd.Context(), spec, keyspace.Shard(shard), node.Logins),
+				Tickets: doctor.Tickets(cmd.Context(), spec, keyspace.Shard(shard), node.Logins),
+			}
+			_, err = io.WriteString(cmd.OutOrStdout(), setup.SQLAmong(peers, spec, keyspace.Shard(shard), role))
 			return err
 		},
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/catalog"
+	"github.com/freshet/freshet/internal/postgres/setup"
 )
 
 // changeTimeout is how long a member that may be gone holds up a change, such as its own marking out.
@@ -161,6 +162,7 @@ type answer struct {
 	started   string
 	primary   bool
 	ownership *origin.Ownership
+	tickets   setup.Tickets
 }
 
 func (a answer) given() bool     { return a.started != "" }
@@ -187,6 +189,9 @@ func ask(ctx context.Context, members []postgres.Target) []answer {
 				return nil
 			}
 			answers[i].ownership, err = catalog.LoadOwnership(ctx, conn)
+			if answers[i].ownership != nil {
+				answers[i].tickets = readTickets(ctx, conn)
+			}
 			return err
 		})
 	}

@@ -17,13 +17,7 @@ func Moved(ctx context.Context, spec config.Spec, shard keyspace.Shard, logins c
 	if int(shard) >= initial {
 		return nil
 	}
-	var others []postgres.Target
-	for s := range keyspace.Shard(len(spec.Shards)) {
-		if s != shard {
-			others = append(others, inService(spec, s, logins)...)
-		}
-	}
-	answers := ask(ctx, others)
+	answers := ask(ctx, otherShards(spec, shard, logins))
 	for b := int(shard); b < spec.Routing.Buckets; b += initial {
 		for _, a := range answers {
 			if c, had := a.ownership.Claim(keyspace.Bucket(b)); had && c.Epoch > origin.FirstEpoch {
@@ -33,4 +27,13 @@ func Moved(ctx context.Context, spec config.Spec, shard keyspace.Shard, logins c
 		}
 	}
 	return moved
+}
+
+func otherShards(spec config.Spec, shard keyspace.Shard, logins config.Logins) (members []postgres.Target) {
+	for s := range keyspace.Shard(len(spec.Shards)) {
+		if s != shard {
+			members = append(members, inService(spec, s, logins)...)
+		}
+	}
+	return members
 }

@@ -8,7 +8,7 @@ CREATE OR REPLACE FUNCTION freshet.callers(function name, definer boolean) RETUR
     WHEN function IN ('admission', 'await_admission', 'await_disk', 'await_quorum', 'check_write', 'database_id', 'followed_timeline', 'history', 'interlock', 'make_room_for_receipts', 'not_committing', 'note_reach', 'table_restored', 'ticket') THEN '{everyone}'
     WHEN function IN ('admits_itself', 'commit_waits', 'confirmations', 'dates_promotion', 'disk_mark', 'promoted_by', 'receiver_name', 'replay_rests', 'runs', 'ticket_notes') THEN '{nodes}'
     WHEN function IN ('begin_move', 'compile_buckets') THEN '{movers}'
-    WHEN function IN ('admit', 'grant_reads', 'mark_disk', 'name_directory', 'publish') OR definer THEN '{}'
+    WHEN function IN ('admit', 'grant_reads', 'mark_disk', 'name_directory', 'publish', 'switch_tickets') OR definer THEN '{}'
     ELSE '{everyone}'::text[]
   END;
 

@@ -42,7 +42,7 @@ var files embed.FS
 
 // parts are the files of the script's first transaction, in its order.
 var parts = []string{
-	"preflight", "trust", "records", "quiet", "intruders", "duplicates", "callers", "former", "naming", "identity", "address", "admission", "badges", "resets", "runs", "garbled_notes", "disk", "view", "lookups", "garbled_records", "receipts", "shard", "hash", "owner", "route", "buckets",
+	"preflight", "trust", "records", "quiet", "intruders", "duplicates", "callers", "switch", "former", "naming", "identity", "address", "admission", "badges", "resets", "runs", "garbled_notes", "disk", "view", "lookups", "garbled_records", "receipts", "shard", "hash", "owner", "route", "buckets",
 	"mending", "snapshot", "bar", "triggers", "fitness", "code", "lift", "confine", "restores", "events", "vet",
 	"keys", "reads", "partitions", "publication", "durability", "confirmations", "rest", "promotion", "history", "guard", "token", "move", "ticket", "grants", "finish",
 }
@@ -69,6 +69,7 @@ type parameters struct {
 	Patroni       bool              `json:"patroni"`
 	Members       []string          `json:"members"`
 	Moved         []keyspace.Bucket `json:"moved,omitempty"`
+	Tickets       bool              `json:"tickets"`
 	Role          string            `json:"role"`
 	Tables        []table           `json:"tables"`
 	Lookups       map[string]lookup `json:"lookups"`
@@ -127,9 +128,38 @@ func SubscriberSQL() string {
 		"\n-- A shard that once had set-up format 3 still has this column.\nALTER TABLE freshet.released ADD IF NOT EXISTS began pg_lsn;")
 }
 
-// SQL returns the script for one of spec's shards, to be run on its primary by the tables' owner.
-// The tier will connect as role. A first set-up does not claim the buckets that have moved.
-func SQL(spec config.Spec, shard keyspace.Shard, role string, moved ...keyspace.Bucket) string {
+// Tickets is how a store's switch for tickets stands.
+type Tickets int
+
+// The states of the switch.
+const (
+	TicketsUnknown Tickets = iota
+	TicketsOff
+	TicketsOn
+)
+
+// Peers is what a store's other shards say. Only a shard's first set-up goes by it.
+type Peers struct {
+	// Moved are the buckets that the shard does not claim.
+	Moved   []keyspace.Bucket
+	Tickets Tickets
+}
+
+// newStoresGiveTickets waits for the nodes to answer tickets.
+const newStoresGiveTickets = false
+
+// givesTickets reports whether a first set-up switches tickets on. With no word from the others, a shard that is added to a store does not.
+func (p Peers) givesTickets(added bool) bool {
+	return p.Tickets == TicketsOn || (p.Tickets == TicketsUnknown && !added && newStoresGiveTickets)
+}
+
+// SQL returns the script for one of spec's shards, to be run on its primary by the tables' owner. The tier will connect as role.
+func SQL(spec config.Spec, shard keyspace.Shard, role string) string {
+	return SQLAmong(Peers{}, spec, shard, role)
+}
+
+// SQLAmong is SQL for a shard whose peers have been asked.
+func SQLAmong(peers Peers, spec config.Spec, shard keyspace.Shard, role string) string {
 	p := parameters{
 		Format:        Format,
 		Shard:         shard,
@@ -138,11 +168,12 @@ func SQL(spec config.Spec, shard keyspace.Shard, role string, moved ...keyspace.
 		Buckets:       spec.Routing.Buckets,
 		Interlock:     true,
 		Members:       []string{},
-		Moved:         moved,
+		Moved:         peers.Moved,
 		Role:          role,
 		Tables:        []table{},
 		Lookups:       map[string]lookup{},
 	}
+	p.Tickets = peers.givesTickets(int(shard) >= p.InitialShards)
 	if int(shard) < len(spec.Shards) {
 		declared := spec.Stated().Shards[shard]
 		p.Quorum, p.Replicas = declared.Acks == config.AcksQuorum, max(0, len(declared.Members)-1)

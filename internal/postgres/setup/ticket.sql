@@ -49,7 +49,10 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.prepare_tickets() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF current_setting('synchronous_commit') = ANY (freshet.too_weak(freshet.compiled())) THEN
+  IF NOT freshet.gives_tickets() THEN
+    RAISE 'no ticket: tickets are switched off on this shard; call freshet.token after the commit' USING ERRCODE = 'object_not_in_prerequisite_state',
+      HINT = 'Once no client is of release 0.5, the operator can run SELECT freshet.switch_tickets(true) on every shard.';
+  ELSIF current_setting('synchronous_commit') = ANY (freshet.too_weak(freshet.compiled())) THEN
     RAISE 'no ticket: with synchronous_commit = %, a commit is less durable than this shard is declared to be; set it to on', current_setting('synchronous_commit')
       USING ERRCODE = 'object_not_in_prerequisite_state';
   ELSIF (freshet.compiled()->'quorum')::boolean AND current_setting('synchronous_standby_names') = '' THEN
@@ -98,7 +101,8 @@ $$;
 -- Call this in a transaction, and keep the result only if that commits. Reads that carry it see the commit, for the given keys or, with none, for the whole shard.
 --
 -- Every write pays for this. The usual call reads no table, and reaches few expressions, since each transaction prepares those anew.
--- freshet.tickets_ready locks a sequence, which brings in any move or set-up since the transaction began.
+-- freshet.tickets_ready locks freshet.ticketed until the transaction ends. That brings in any move or set-up since it began,
+-- and makes a later release wait for it. So a bucket that the ticket finds open is not released before the commit.
 CREATE OR REPLACE FUNCTION freshet.ticket(VARIADIC keys text[] DEFAULT '{}') RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -107,7 +111,7 @@ DECLARE
 BEGIN
   IF pg_is_in_recovery() THEN
     RAISE 'no ticket: this is a replica; call freshet.ticket in the transaction that writes' USING ERRCODE = 'read_only_sql_transaction';
-  ELSIF freshet.tickets_ready(freshet.compiled()) IS NOT TRUE THEN
+  ELSIF (freshet.gives_tickets() AND freshet.tickets_ready(freshet.compiled())) IS NOT TRUE THEN
     PERFORM freshet.prepare_tickets();
   END IF;
   BEGIN

@@ -41,7 +41,9 @@ func startTicketing(t testing.TB, opts pgtest.Options, changes ...func(*config.S
 	return s
 }
 
-func (s *ticketing) setUp() { s.exec(setup.SQL(s.spec, 0, pgshard.TierRole)) }
+func (s *ticketing) setUp() {
+	s.exec(setup.SQLAmong(amongTickets, s.spec, 0, pgshard.TierRole))
+}
 
 func (s *ticketing) exec(sql string) {
 	s.t.Helper()
@@ -321,7 +323,7 @@ func TestASetUpWithoutASuperuserGivesTickets(t *testing.T) {
 	t.Parallel()
 	s := &ticketing{Shard: pgtest.Start(t, pgtest.Options{}), t: t}
 	s.exec(tripsSQL + "; CREATE ROLE app LOGIN PASSWORD 'app'; GRANT ALL ON trips TO app; " + withAdmin)
-	s.exec("SET SESSION AUTHORIZATION admin; " + setup.SQL(specOf(1), 0, pgshard.TierRole))
+	s.exec("SET SESSION AUTHORIZATION admin; " + setup.SQLAmong(amongTickets, specOf(1), 0, pgshard.TierRole))
 	kept := s.write()
 	s.crash()
 	s.expectVerdict(ticket.Kept, kept)

@@ -1,0 +1,37 @@
+package doctor
+
+import (
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/postgres/setup"
+)
+
+// readTickets reads the switch of a shard that is set up. One with an earlier format has none, and gives no tickets.
+func readTickets(ctx context.Context, conn *pgconn.PgConn) setup.Tickets {
+	rows, err := postgres.Query(ctx, conn, "SELECT freshet.gives_tickets()")
+	if err == nil && rows[0][0] == "t" {
+		return setup.TicketsOn
+	}
+	return setup.TicketsOff
+}
+
+// Tickets says how the other shards are switched, for one that may be added to them. They count as on only if none that answers is off.
+// Only a store whose initial_shards is stated can gain a shard, and only then are they asked.
+func Tickets(ctx context.Context, spec config.Spec, shard keyspace.Shard, logins config.Logins) setup.Tickets {
+	if spec.Routing.InitialShards == 0 {
+		return setup.TicketsUnknown
+	}
+	answers := ask(ctx, otherShards(spec, shard, logins))
+	for _, state := range []setup.Tickets{setup.TicketsOff, setup.TicketsOn} {
+		if slices.ContainsFunc(answers, func(a answer) bool { return a.tickets == state }) {
+			return state
+		}
+	}
+	return setup.TicketsUnknown
+}

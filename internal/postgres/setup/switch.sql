@@ -1,0 +1,23 @@
+-- Release 0.5's clients reject a ticket, also one that another service passes on. So a shard gives none until it is switched on.
+-- The switch is a function, which a dump keeps and a subscriber need not know. A plan that names it is renewed when it changes.
+
+-- For the operator. It takes the rights of the set-up's role.
+CREATE OR REPLACE FUNCTION freshet.switch_tickets(given boolean) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF given IS NULL THEN
+    RAISE 'pass true to switch tickets on, or false to switch them off' USING ERRCODE = 'null_value_not_allowed';
+  END IF;
+  PERFORM freshet.run_quietly(format('CREATE OR REPLACE FUNCTION freshet.gives_tickets() RETURNS boolean LANGUAGE sql IMMUTABLE RETURN %s', given::text));
+END
+$$;
+
+-- Only a database that shows no earlier set-up begins with tickets. A schema-only dump has its functions, and a subscriber its rows.
+DO $$
+BEGIN
+  IF to_regproc('freshet.gives_tickets') IS NULL THEN
+    PERFORM freshet.switch_tickets((current_setting('freshet.setup')::jsonb->'tickets')::boolean
+      AND NOT EXISTS (SELECT FROM pg_proc WHERE pronamespace = 'freshet'::regnamespace AND proname = 'token') AND NOT EXISTS (SELECT FROM freshet.shard));
+  END IF;
+END
+$$;
