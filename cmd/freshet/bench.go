@@ -70,6 +70,7 @@ func benchCommand() *cobra.Command {
 	flags.Bool("delegated-fills", true, "")
 	_ = flags.MarkDeprecated("delegated-fills", "nodes always fill")
 	flags.IntVar(&local.Apps, "apps", 1, "applications, each a client with its own connections; with --cluster, of this generator")
+	flags.BoolVar(&local.Breakdown, "breakdown", false, "in a sandbox, time hits, misses and bare round trips apart")
 	flags.BoolVar(&local.Blocking, "blocking", false, "read with Get and GetMany rather than with callbacks")
 	flags.BoolVar(&local.Null, "null", false, "answer reads without a cache, to measure the bench's own cost")
 	flags.IntVar(&local.Procs, "procs", 0, "GOMAXPROCS of the generator and its client, but not of the nodes")

@@ -42,6 +42,9 @@ func ConnectFreshet(ctx context.Context, s Setting, g *traffic.Generator) (traff
 		sockets = append(sockets, nodes[(s.FirstApp+i)%len(nodes)].Local)
 		options.Addrs = append(options.Addrs, n.Addr)
 	}
+	if s.Driving.Breakdown {
+		options.Observe = g.Observe
+	}
 	c, err := connect(ctx, s.Driving, g.Workload, options, s.FirstApp, sockets)
 	return c, c.Close, err
 }

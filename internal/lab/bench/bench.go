@@ -36,7 +36,9 @@ type Driving struct {
 	Zones int
 	// Blocking reads with a goroutine for each call in flight, rather than with callbacks.
 	Blocking bool
-	Tick     time.Duration
+	// Breakdown times hits, misses and bare round trips apart. It costs about 0.2 µs a read, so leave it off to measure CPU time.
+	Breakdown bool
+	Tick      time.Duration
 	// Linger is the Go client's option of that name.
 	Linger time.Duration
 	// Procs, if above zero, is this process's GOMAXPROCS while it sends the load.
@@ -75,7 +77,7 @@ func newGenerator(d Driving, run report.Run, w *workload.Workload, number int, r
 	heapOnce.Do(func() { _ = prepareHeap(expectedHeap(w, run)) }) // Small pages work too.
 	moves := slices.ContainsFunc(w.Timetable(run.Shards, run.Nodes), func(f workload.Fault) bool { return f.Do == workload.RangeMove })
 	return traffic.New(traffic.Options{
-		Workload: w, Router: router, Tick: d.Tick, Blocking: d.Blocking, Apps: d.Apps, Local: run.Local, Lossy: run.Async && !moves,
+		Workload: w, Router: router, Tick: d.Tick, Blocking: d.Blocking, Breakdown: d.Breakdown, Apps: d.Apps, Local: run.Local, Lossy: run.Async && !moves,
 		Share: trips.Share{Shards: run.Shards, Generator: number, Generators: run.Generators, Loaded: w.Data.Active + w.Data.Cold},
 	})
 }

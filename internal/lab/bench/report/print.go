@@ -29,6 +29,12 @@ func (res *Result) String() string {
 		}
 	}
 	line("latency", "%s", latency)
+	if res.Latency[Hit.String()].Count > 0 {
+		for _, class := range []Class{Hit, Miss, OwnWrite} {
+			l := res.Latency[class.String()]
+			line(strings.ReplaceAll(class.String(), "_", " "), "p50 %v, p99 %v, p99.9 %v, from the call", l.P50, l.P99, l.P999)
+		}
+	}
 	if l := res.Latency[Chain.String()]; l.Count > 0 {
 		line("handlers", "p50 %v, p99 %v", l.P50, l.P99)
 	}

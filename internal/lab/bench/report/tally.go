@@ -65,11 +65,14 @@ const (
 	Sending
 	// Chain is a whole handler, whose gets also count by themselves.
 	Chain
+	// Hit and Miss are the keys of all reads but OwnWrite, timed from the call. Only a run with a breakdown has them.
+	Hit
+	Miss
 	classes
 )
 
 func (c Class) String() string {
-	return [classes]string{"single", "ordinary", "hot", "own_write", "strict", "multi", "write", "sending", "chain"}[c]
+	return [classes]string{"single", "ordinary", "hot", "own_write", "strict", "multi", "write", "sending", "chain", "hit", "miss"}[c]
 }
 
 // Tally counts outcomes by the time that they were due. One goroutine uses it at a time.
@@ -183,6 +186,9 @@ func (t *Tally) Chain(due, latency time.Duration) {
 		t.Latencies[Chain].Add(latency)
 	}
 }
+
+// Include counts latencies that were gathered elsewhere.
+func (t *Tally) Include(class Class, latencies *Histogram) { t.Latencies[class].merge(latencies) }
 
 // Write counts a write.
 func (t *Tally) Write(due time.Duration, shard int, latency time.Duration) {

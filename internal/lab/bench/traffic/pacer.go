@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -50,16 +51,21 @@ func (g *Generator) Run(ctx context.Context) (*report.Tally, error) {
 	}
 	sending, stop := context.WithCancel(ctx)
 	others.Go(func() { g.handOver(sending) })
+	whole := report.NewTally(g.Workload, g.Share.Shards)
+	var untimed error
+	if g.Breakdown {
+		others.Go(func() { untimed = g.timeBareTrips(sending, whole) })
+	}
 	g.main.pace(ctx)
 	stop()
 	others.Wait()
-	whole := report.NewTally(g.Workload, g.Share.Shards)
+	g.breakdown.addTo(whole)
 	for _, p := range g.pacers() {
 		if err := whole.Merge(p.tally); err != nil {
 			return nil, err
 		}
 	}
-	return whole, ctx.Err()
+	return whole, errors.Join(ctx.Err(), untimed)
 }
 
 func (p *pacer) pace(ctx context.Context) {

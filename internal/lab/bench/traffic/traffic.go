@@ -84,6 +84,8 @@ type Options struct {
 	Local bool
 	// Blocking gives every read a goroutine, even if the target is an AsyncReader.
 	Blocking bool
+	// Breakdown times bare round trips, to go with what Observe is told.
+	Breakdown bool
 	// Lossy says that a failover may discard acknowledged writes. No row may then change shards.
 	Lossy bool
 }
@@ -103,6 +105,7 @@ type Generator struct {
 	zero     time.Time
 	// handovers holds the session that is next to go to another generator.
 	handovers chan handover
+	breakdown breakdown
 
 	// Only the main pacer changes the shards, with churning locked. The helpers only send reads.
 	shards   []*population

@@ -201,7 +201,7 @@ func (w *worker) writeAndReadBack() {
 	w.outcomes[0] = outcome{latency: acked - w.due}
 	session := w.reader()
 	if w.readBack && acked < g.Workload.Duration.Duration() {
-		ctx, cancel := context.WithTimeout(context.Background(), g.Workload.Timeout())
+		ctx, cancel := context.WithTimeout(context.WithValue(context.Background(), ownWriteKey{}, true), g.Workload.Timeout())
 		defer cancel()
 		start := g.Now()
 		row, err := session.Get(ctx, w.names[0])
