@@ -25,13 +25,7 @@ type receiver struct {
 // receive runs until the connection ends.
 func (d *Dispatcher) receive(c *conn) {
 	r := receiver{Dispatcher: d, conn: c}
-	for {
-		frames, err := c.Receive()
-		if err != nil || r.handleAll(frames) != nil {
-			break
-		}
-		d.sendAll()
-	}
+	c.Serve(r.handleAll)
 	c.Close()
 	d.mu.Lock()
 	d.tick()
@@ -49,6 +43,7 @@ func (r *receiver) handleAll(frames []wire.Frame) error {
 	r.mu.Unlock()
 
 	r.deliverAll(&r.ended)
+	r.sendAll()
 	return err
 }
 

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/edge/wire"
+	"github.com/freshet/freshet/internal/reactor/rawio"
 	"github.com/freshet/freshet/internal/reactor/socket"
 )
 
@@ -47,8 +48,9 @@ type Options struct {
 
 // Link is a connection that speaks package wire.
 type Link struct {
-	socket *socket.Eager
+	socket *watchedSocket
 	stream io.ReadWriter // the socket, or TLS over it
+	closed atomic.Bool
 	busy   atomic.Bool
 	heard  atomic.Bool
 
@@ -79,7 +81,7 @@ func dial(ctx context.Context, addr string, options Options) (*Link, wire.Topolo
 	if err != nil {
 		return nil, wire.Topology{}, err
 	}
-	l := &Link{socket: socket.NewEager(conn, func() {}), buffer: make([]byte, 0, bufferBytes)}
+	l := &Link{socket: &watchedSocket{Eager: socket.NewEager(conn, func() {})}, buffer: make([]byte, 0, bufferBytes)}
 	l.stream = l.socket
 	if options.TLS != nil {
 		config := options.TLS.Clone()
@@ -131,8 +133,20 @@ func (l *Link) upgrade(password string) (wire.Topology, error) {
 	return wire.ParseTopology(frames[0].Body)
 }
 
-// Receive waits for frames, which are valid until the next call.
-func (l *Link) Receive() ([]wire.Frame, error) { return l.receive(bufferBytes) }
+// Serve passes each batch of frames to handle, until that or the link fails. The frames are valid only during the call.
+func (l *Link) Serve(handle func([]wire.Frame) error) {
+	l.socket.watched = true
+	_ = l.socket.Raw.Watch(func() (more bool) { // It fails only once the link is closed.
+		l.socket.drained = false
+		for !l.closed.Load() {
+			frames, err := l.receive(bufferBytes)
+			if err != nil || handle(frames) != nil {
+				return errors.Is(err, rawio.ErrWouldBlock)
+			}
+		}
+		return false
+	})
+}
 
 func (l *Link) receive(limit int) ([]wire.Frame, error) {
 	l.frames = l.frames[:0]
@@ -188,12 +202,36 @@ func (l *Link) Write(frames []byte) error {
 	return err
 }
 
-// Close ends the link at once, and makes Receive fail. Any goroutine may call it.
-func (l *Link) Close() { _ = l.socket.Close() }
+// Close ends the link, and makes Serve return. Any goroutine may call it, and it does not wait.
+func (l *Link) Close() {
+	if !l.closed.Swap(true) {
+		go l.socket.Close() // That waits for Serve's handler, which may be the caller or need the caller's lock.
+	}
+}
+
+// watchedSocket is a socket that, once Serve watches it, makes one system call for each arrival and never waits.
+type watchedSocket struct {
+	*socket.Eager
+	// drained says that a read since the last arrival had room to spare, so that another would find nothing.
+	// It could find the connection's end. That shows at the next write instead, which a ping ensures.
+	watched, drained bool
+}
+
+func (s *watchedSocket) Read(p []byte) (int, error) {
+	if !s.watched {
+		return s.Eager.Read(p)
+	}
+	if s.drained {
+		return 0, rawio.ErrWouldBlock
+	}
+	n, err := s.Raw.TryRead(p)
+	s.drained = n < len(p)
+	return n, err
+}
 
 // buffered is a socket for TLS, which would make a system call for each record of 16 KiB.
 type buffered struct {
-	*socket.Eager
+	net.Conn
 	reader *bufio.Reader
 }
 

@@ -38,6 +38,12 @@ func (f *File) Await() error {
 	return f.raw.Read(f.ready)
 }
 
+// Watch calls arrived at once, and again whenever more may have come, until that returns false or the file is closed.
+// It spares the system call with which each Await starts. Closing the file waits for arrived to return.
+func (f *File) Watch(arrived func() (more bool)) error {
+	return f.raw.Read(func(uintptr) bool { return !arrived() })
+}
+
 // Readable reports whether Await would return at once.
 func (f *File) Readable() (ready bool) {
 	_ = f.raw.Control(func(fd uintptr) { ready = readable(fd) })

@@ -11,6 +11,13 @@ func New(conn Conn) *File { return &File{conn} }
 // Await returns at once, and leaves the waiting to TryRead.
 func (*File) Await() error { return nil }
 
+// Watch calls arrived until that returns false, and leaves the waiting to TryRead.
+func (*File) Watch(arrived func() (more bool)) error {
+	for arrived() {
+	}
+	return nil
+}
+
 // Readable cannot tell, and reports false.
 func (*File) Readable() bool { return false }
 
