@@ -25,7 +25,10 @@ type receiver struct {
 // receive runs until the connection ends.
 func (d *Dispatcher) receive(c *conn) {
 	r := receiver{Dispatcher: d, conn: c}
-	c.Serve(r.handleAll)
+	c.Serve(func(frames []wire.Frame) error {
+		defer d.sendAll()
+		return r.handleAll(frames)
+	})
 	c.Close()
 	d.mu.Lock()
 	d.tick()
@@ -43,7 +46,6 @@ func (r *receiver) handleAll(frames []wire.Frame) error {
 	r.mu.Unlock()
 
 	r.deliverAll(&r.ended)
-	r.sendAll()
 	return err
 }
 

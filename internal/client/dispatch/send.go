@@ -144,7 +144,7 @@ func (d *Dispatcher) collect() {
 		c.unwritten.Store(true)
 		s.flushing = append(s.flushing, c)
 		d.stats.Writes++
-		if c == c.node.main && !c.node.silent && c.window.inFlight > 0 {
+		if replyComes := c == c.node.main && !c.node.silent && c.window.inFlight > 0; replyComes && d.options.Linger > 0 {
 			d.gatherUntil.Store(int64(d.now + d.options.Linger))
 		}
 	}

@@ -109,13 +109,17 @@ func (d *Dispatcher) submit(ctx context.Context, request Request, receiver Recei
 func (d *Dispatcher) begin(r *query) {
 	r.submitted = readClock()
 	r.deadline = r.submitted + d.options.Timeout
-	if deadline, ok := r.ctx.Deadline(); ok {
+	if deadline, ok := r.ctx.Deadline(); ok && isMonotonic(deadline) {
+		r.heed(deadline, processStart) // which spares two more readings of clocks
+	} else if ok {
 		r.heed(deadline, time.Now())
 	}
 	if r.Session != nil {
 		r.token = r.Session.Begin()
 	}
 }
+
+func isMonotonic(t time.Time) bool { return t != t.Round(0) }
 
 // heed takes a context's deadline, if that is the earlier. One that has only a time of day is counted
 // from now, since the wall clock may have been set since the process started.
@@ -158,7 +162,7 @@ func (d *Dispatcher) enqueue(r *query, keys []string) {
 		}
 	case r.blocks:
 		d.sendWithCompany()
-	case d.due():
+	case r.submitted >= instant(d.gatherUntil.Load()):
 		// A caller that does not wait may have more to ask, which will be here by the time that the bell is heard.
 		d.bell.Ring()
 	}
