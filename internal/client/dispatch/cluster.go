@@ -48,10 +48,12 @@ type view struct {
 	placement *placement.Map
 	// nodes corresponds to placement.Nodes.
 	nodes []*node
-	// groups, and the holders of each range of slots, are in the order that this client tries them.
+	// groups, and each list of holders, are in the order that this client tries them.
 	groups  []*group
-	holders [keyspace.Slots / placement.GroupSlots][]*node
-	votes   int
+	holders [][]*node
+	// listOf has each range of slots' index into holders. Ranges share lists, so that a read finds its own in the processor's cache.
+	listOf [keyspace.Slots / placement.GroupSlots]uint16
+	votes  int
 }
 
 func (d *Dispatcher) node(id placement.NodeID) *node {
@@ -86,7 +88,12 @@ func (d *Dispatcher) adopt(from *node, topology wire.Topology) {
 	d.connect()
 }
 
-func (v *view) holdersOf(slot keyspace.Slot) []*node { return v.holders[slot/placement.GroupSlots] }
+func (v *view) holdersOf(slot keyspace.Slot) []*node {
+	if len(v.holders) == 1 {
+		return v.holders[0]
+	}
+	return v.holders[v.listOf[slot/placement.GroupSlots]]
+}
 
 func (d *Dispatcher) rankViews() {
 	for _, v := range d.views {

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -69,13 +70,26 @@ func (d *Dispatcher) order(v *view) {
 		places[i] = slices.Index(v.groups, g)
 	}
 	var serving []int
-	for run := range v.holders {
+	var name []byte
+	known := map[string]uint16{}
+	v.holders = nil
+	for run := range v.listOf {
 		serving = append(serving[:0], v.placement.Serving(keyspace.Slot(run*placement.GroupSlots))...)
 		slices.SortStableFunc(serving, func(a, b int) int { return places[a] - places[b] })
-		v.holders[run] = slices.Grow(v.holders[run][:0], len(serving))
+		name = name[:0]
 		for _, i := range serving {
-			v.holders[run] = append(v.holders[run], v.nodes[i])
+			name = binary.AppendUvarint(name, uint64(i))
 		}
+		list, ok := known[string(name)]
+		if !ok {
+			holders := make([]*node, len(serving))
+			for place, i := range serving {
+				holders[place] = v.nodes[i]
+			}
+			list, v.holders = uint16(len(v.holders)), append(v.holders, holders)
+			known[string(name)] = list
+		}
+		v.listOf[run] = list
 	}
 }
 
