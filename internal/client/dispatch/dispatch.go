@@ -7,7 +7,7 @@
 // Callers add reads to an inbox. Whoever finds them due, a caller or a receiver, takes a turn at
 // sending them all (send.go). One goroutine for each link receives the answers and hands them to their
 // callers (receive.go). So a read on an idle connection involves no other goroutine until its answer.
-// One more, the loop, looks after overdue reads and the connections (loop.go).
+// An alarm looks after overdue reads and the connections (loop.go).
 package dispatch
 
 import (
@@ -27,7 +27,6 @@ import (
 	"github.com/freshet/freshet/internal/client/bell"
 	"github.com/freshet/freshet/internal/client/link"
 	"github.com/freshet/freshet/internal/model/placement"
-	"github.com/freshet/freshet/internal/model/wake"
 )
 
 // The ways in which a read fails, besides its context's. Package freshet explains each.
@@ -107,6 +106,7 @@ type Dispatcher struct {
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 	sender  sender
+	tender  tender
 	_       cpu.CacheLinePad
 	// gatherUntil is when new reads stop waiting for the reply to the last write. Unsent says that
 	// some connection has frames which must not wait.
@@ -123,7 +123,7 @@ type Dispatcher struct {
 	// awake is a clock that stands still while this process is stalled. Nodes are judged by it,
 	// so that a pause here does not look like the failure of them all.
 	awake instant
-	// The timer wakes the loop at alarm. No call needs a look before nextSweep.
+	// The timer goes off at alarm. No call needs a look before nextSweep.
 	timer                        bell.Alarm
 	alarm, nextSweep, nextUpkeep instant
 	// failed are calls that ended as they were admitted, for the loop to deliver.
@@ -189,7 +189,9 @@ func newDispatcher(options Options) *Dispatcher {
 func Start(ctx context.Context, options Options) (*Dispatcher, error) {
 	d := newDispatcher(options.withDefaults())
 	d.bell = bell.New(d.sendDue)
-	d.timer = bell.NewAlarm(func() { wake.Up(d.wake) })
+	d.tender.Lock() // The alarm goes off at once.
+	d.timer = bell.NewAlarm(d.tend)
+	d.tender.Unlock()
 	d.workers.Go(d.loop)
 	for {
 		select {

@@ -1,6 +1,9 @@
 package dispatch
 
-import "time"
+import (
+	"sync"
+	"time"
+)
 
 const (
 	// upkeepEvery is how often connections are looked at.
@@ -11,34 +14,51 @@ const (
 	alarmSlack = 1200 * time.Microsecond
 )
 
-// loop does what no caller and no answer brings about: hedges, deadlines and upkeep. While nodes
-// answer in time, each turn puts its alarm off, and it sleeps.
+// tender is the right to tend, and the memory for it.
+type tender struct {
+	sync.Mutex
+	ended   endings
+	stopped bool
+}
+
+// loop tends when another goroutine asks for that, and shuts down in the end.
 func (d *Dispatcher) loop() {
-	var ended endings
 	for {
 		select {
 		case <-d.wake:
+			d.tend()
 		case <-d.life.Done():
-			d.shutDown(&ended)
+			d.shutDown()
 			return
 		}
-		d.mu.Lock()
-		d.tick()
-		d.recycle(&ended)
-		ended.list, d.failed.list = d.failed.list, ended.list
-		if d.now >= d.nextSweep {
-			d.sweep(&ended)
-		}
-		if d.now >= d.nextUpkeep {
-			d.upkeep()
-		}
-		d.alarm = never
-		d.setAlarm()
-		d.mu.Unlock()
-
-		d.sendAll()
-		d.deliverAll(&ended)
 	}
+}
+
+// tend does what no caller and no answer brings about: hedges, deadlines and upkeep. The alarm calls it on its own
+// goroutine, which wakes one thread fewer than the loop would. While nodes answer in time, each turn puts the alarm off.
+func (d *Dispatcher) tend() {
+	d.tender.Lock()
+	defer d.tender.Unlock()
+	if d.tender.stopped {
+		return
+	}
+	ended := &d.tender.ended
+	d.mu.Lock()
+	d.tick()
+	d.recycle(ended)
+	ended.list, d.failed.list = d.failed.list, ended.list
+	if d.now >= d.nextSweep {
+		d.sweep(ended)
+	}
+	if d.now >= d.nextUpkeep {
+		d.upkeep()
+	}
+	d.alarm = never
+	d.setAlarm()
+	d.mu.Unlock()
+
+	d.sendAll()
+	d.deliverAll(ended)
 }
 
 // tick reads the clocks.
@@ -48,7 +68,7 @@ func (d *Dispatcher) tick() {
 	d.now = now
 }
 
-// setAlarm has the loop wake for the next sweep or upkeep. Putting a timer off wakes no thread.
+// setAlarm sets the alarm for the next sweep or upkeep. Putting a timer off wakes no thread.
 func (d *Dispatcher) setAlarm() {
 	if at := min(d.nextSweep, d.nextUpkeep); at < d.alarm || at > d.alarm+alarmSlack {
 		d.alarm = at
@@ -67,7 +87,11 @@ func (d *Dispatcher) upkeep() {
 	d.connect()
 }
 
-func (d *Dispatcher) shutDown(ended *endings) {
+func (d *Dispatcher) shutDown() {
+	d.tender.Lock()
+	defer d.tender.Unlock()
+	d.tender.stopped = true
+	ended := &d.tender.ended
 	d.inbox.close()
 	d.sender.Lock()
 	taken := d.inbox.take(nil)
