@@ -8,7 +8,7 @@ In `TestWritesAndReadsGoOnWhileAZoneIsLost`, probes of every member timed out fo
 
 ## Cause
 Inferred, and not staged. The model of tickets fills every core, and ran among the tests of real servers, just after this one's package began. CI gives those tests' programs nine times a server's share of the processor.
-Why the promotion was not admitted was not traced. A shard that fails over before its first record is written needs `freshet promoted`, and the sandbox waits only until reads work.
+The logs show that the nodes first heard that shard's primary a second before it was lost, and no record of it. A shard that fails over before its first record is written needs `freshet promoted`, and the sandbox waited only until reads worked.
 
 ## Fix
-That model now runs with the simulator, in the time that servers leave. The test is unchanged.
+That model was moved to the time that servers leave. The sandbox is up only once etcd names every shard's primary. The test is unchanged.

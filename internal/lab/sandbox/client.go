@@ -100,6 +100,27 @@ func (s *Sandbox) awaitReads(ctx context.Context) error {
 	return nil
 }
 
+// awaitRecords waits until etcd names every shard's primary. Reads can work sooner, but a failover before then needs an operator.
+func (s *Sandbox) awaitRecords(ctx context.Context) error {
+	if s.opts.Nodes == 0 {
+		return nil
+	}
+	type shard struct{ Admission struct{ Named string } }
+	for deadline := time.Now().Add(readyPatience); ; {
+		var status struct{ Shards []shard }
+		err := s.allNodes()[0].fetch(ctx, "/v1/status", &status)
+		if unnamed := slices.Index(status.Shards, shard{}); err == nil && unnamed >= 0 {
+			err = fmt.Errorf("no node has named the primary of shard %d; see the logs in %s", unnamed, s.opts.Dir)
+		}
+		if err == nil || time.Now().After(deadline) {
+			return err
+		}
+		if err := sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
+}
+
 // reply is a RESP2 value: a scalar's text, or an array's items.
 type reply struct {
 	text  string

@@ -116,6 +116,9 @@ func (s *Sandbox) start(ctx context.Context) error {
 	if err := s.awaitReads(ctx); err != nil {
 		return err
 	}
+	if err := s.awaitRecords(ctx); err != nil {
+		return err
+	}
 	if err := s.serveControl(); err != nil {
 		return err
 	}
