@@ -445,7 +445,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [W504](W504.md): A token from a run with no cached write gets `LOST` at a restart (open)
 - [W603](W603.md): Copied roles make another store's tokens `LOST` (open)
 - [W608](W608.md): A restored base backup gives `LOST` to a read from before it (open)
-- [write-after-restore](write-after-restore.md): A write just after a parallel restore got `LOST` (open)
+- [write-after-restore](write-after-restore.md): A write just after a parallel restore got `LOST`
 - [X403](X403.md): With no node, caching another table gives `ErrWriteLost`
 - [X404](X404.md): One second of refusals gives `ErrWriteLost` at a share of 0
 - [X601](X601.md): `pg_repack` after `pg_upgrade` gave earlier tokens `LOST`

@@ -2,6 +2,7 @@ package setup_test
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -103,5 +104,20 @@ func TestATablesRestoreCountsOnlyAtAPositionThatTheLogHas(t *testing.T) {
 		"SELECT format('COMMENT ON SEQUENCE freshet.noted IS %L', obj_description('freshet.noted'::regclass, 'pg_class') || '0')"))
 	if pgtest.Value[bool](t, primary, "SELECT freshet.table_restored() IS NOT NULL") {
 		t.Error("every new token would lie before it")
+	}
+}
+
+// A probe or a second writer counts the notes, and then the run's first write commits.
+func TestANoteThatIsReadDuringTheFirstWriteBeginsBeforeThatWrite(t *testing.T) {
+	t.Parallel()
+	primary := start(t, specOf(1), 0)
+	pgtest.Exec(t, primary, "INSERT INTO trips (id) VALUES (1)")
+	shardtest.Must(t, primary.Stop(t.Context())) // After a crash, the note would begin where the recovery ended.
+	shardtest.Must(t, primary.Start(t.Context()))
+	counted := pgtest.Value[int64](t, primary, "SELECT freshet.notes_made()")
+	written := pgtest.Value[wal.LSN](t, primary, "INSERT INTO trips (id) VALUES (2) RETURNING (pg_current_wal_insert_lsn() - '0/0')::bigint")
+	began := pgtest.Value[wal.LSN](t, primary, fmt.Sprintf("SELECT began FROM freshet.notes(%d) ORDER BY note DESC LIMIT 1", counted))
+	if began > written {
+		t.Errorf("the run is said to have written nothing before %s, but it wrote at %s", began, written)
 	}
 }

@@ -108,13 +108,16 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT FROM freshet.badge b JOIN pg_type t ON t.typrelid = b.tableoid WHERE (b.xmin::text::bigint - t.xmin::text::bigint) & 0xFFFFFFFF > 1000000))
 $$;
 
--- The notes up to a number, and then the one that this run would make, unless that is the last of them.
+-- The notes, of which there are at least so many, and then the one that this run would make, unless that is the last of them.
 CREATE OR REPLACE FUNCTION freshet.notes(made bigint) RETURNS TABLE (note bigint, booted bigint, began bigint, marks bigint)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   own  bigint := freshet.run_marks();
   same boolean;
+  -- No write of this run lies before this position unless a note had been made by then. So the notes are counted again after it.
+  unwritten pg_lsn := freshet.log_end();
 BEGIN
+  made := greatest(made, pg_sequence_last_value('freshet.notes_made'));
   FOR note IN SELECT generate_series(greatest(1, made - 14), made) LOOP
     booted := pg_sequence_last_value(freshet.note_field(note, 'booted'));
     began := pg_sequence_last_value(freshet.note_field(note, 'began'));
@@ -124,7 +127,7 @@ BEGIN
   END LOOP;
   same := freshet.same_contents(marks, own);
   IF (same AND booted = freshet.booted() AND began >= coalesce(pg_last_wal_replay_lsn() - '0/0', 0)) IS NOT TRUE THEN
-    RETURN QUERY SELECT made + 1, freshet.booted(), (coalesce(CASE WHEN same THEN pg_last_wal_replay_lsn() END, freshet.log_end()) - '0/0')::bigint, own;
+    RETURN QUERY SELECT made + 1, freshet.booted(), (coalesce(CASE WHEN same THEN pg_last_wal_replay_lsn() END, unwritten) - '0/0')::bigint, own;
   END IF;
 END
 $$;
