@@ -54,6 +54,7 @@ Logs go to standard error. Past a backlog of 4,096 lines the node drops them, an
 	for setting, into := range map[string]*string{
 		"name": &flags.Name, "listen": &flags.Listen, "advertise": &flags.Advertise, "http": &flags.HTTP,
 		"http_advertise": &flags.HTTPAdvertise, "peer": &flags.Peer, "peer_advertise": &flags.PeerAdvertise, "local": &flags.Local,
+		"data_dir": &flags.DataDir,
 	} {
 		cmd.Flags().StringVar(into, strings.ReplaceAll(setting, "_", "-"), "", "in place of the file's "+setting)
 	}

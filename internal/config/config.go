@@ -49,6 +49,9 @@ type Node struct {
 	// That saves them both wake-ups of a hit. It is off by default because it pays only where a node runs
 	// beside the applications and holds all of their rows. Turn it on there. See journal/local-reads.md.
 	Local string
+	// DataDir is where the node saves its rows, so that it is warm after a restart. It is off by default because rows
+	// then rest on a disk. Turn it on wherever all nodes can restart at once, or refills are slow. See journal/saved-rows.md.
+	DataDir string
 
 	// Memory is the byte limit of the entries.
 	Memory int64

@@ -10,7 +10,7 @@ import (
 
 // Flags replace the settings that differ from node to node, so that all can share one file.
 type Flags struct {
-	Name, Zone, Listen, Advertise, HTTP, HTTPAdvertise, Peer, PeerAdvertise, Local string
+	Name, Zone, Listen, Advertise, HTTP, HTTPAdvertise, Peer, PeerAdvertise, Local, DataDir string
 }
 
 // LoadShared is Load for a command that is not a node. Where the file leaves a node's name, zone and addresses
@@ -20,13 +20,14 @@ func LoadShared(path string) (*Node, error) {
 		return node, nil
 	}
 	return Flags{Name: "anyone", Zone: "anywhere", Listen: DefaultListen, Advertise: DefaultListen, HTTP: DefaultHTTP, HTTPAdvertise: DefaultHTTP,
-		Peer: DefaultPeer, PeerAdvertise: DefaultPeer, Local: "anyone.sock"}.Load(path)
+		Peer: DefaultPeer, PeerAdvertise: DefaultPeer, Local: "anyone.sock", DataDir: "anywhere"}.Load(path)
 }
 
 func (flags Flags) replace(f *file) {
 	for setting, flag := range map[*nodeText]string{
 		&f.Name: flags.Name, &f.Zone: flags.Zone, &f.Listen: flags.Listen, &f.Advertise: flags.Advertise, &f.HTTP: flags.HTTP,
 		&f.HTTPAdvertise: flags.HTTPAdvertise, &f.Peer: flags.Peer, &f.PeerAdvertise: flags.PeerAdvertise, &f.Local: flags.Local,
+		&f.DataDir: flags.DataDir,
 	} {
 		if flag != "" {
 			*setting = nodeText{Value: flag}

@@ -12,6 +12,7 @@ type file struct {
 	Peer          nodeText  `yaml:"peer"`
 	PeerAdvertise nodeText  `yaml:"peer_advertise"`
 	Local         nodeText  `yaml:"local"`
+	DataDir       nodeText  `yaml:"data_dir"`
 	Zone          nodeText  `yaml:"zone"`
 	Memory        string    `yaml:"memory"`
 	Etcd          *etcdFile `yaml:"etcd"`

@@ -33,6 +33,7 @@ func (d *document) node(f *file) *Node {
 		HTTP:     d.hostPort("http", f.HTTP, DefaultHTTP, DefaultHTTP),
 		Peer:     d.hostPort("peer", f.Peer, DefaultPeer, DefaultPeer),
 		Local:    d.socketPath("local", f.Local),
+		DataDir:  d.directory("data_dir", f.DataDir),
 		file:     f,
 		Memory:   d.memory(f.Memory),
 		Etcd:     d.etcd("etcd", f.Etcd),
@@ -138,6 +139,14 @@ func (d *document) socketPath(setting string, stated nodeText) string {
 		d.fail(setting, fmt.Sprintf("is a path of %d bytes, and a socket's may have at most %d", len(path), maxSocketPath))
 	}
 	return path
+}
+
+func (d *document) directory(setting string, stated nodeText) string {
+	path := d.expand(setting, stated.text())
+	if path == "" {
+		return ""
+	}
+	return d.resolve(path)
 }
 
 func (d *document) memory(text string) int64 {

@@ -45,6 +45,10 @@ func (n *node) Drop(ctx context.Context, tables [][]string) error {
 	}
 	n.cache.TakeDrops(clock.Now(), n.cluster.View().Drops)
 	n.mesh.Flush()
+	// Elsewhere etcd's record of the drop rules the files out.
+	if err := n.dataDir.Dropped(ctx); err != nil && n.config.Load().Etcd == nil {
+		return err
+	}
 	for began := time.Now(); len(begun) > 0 && ctx.Err() == nil && time.Since(began) < dropTimeout; {
 		time.Sleep(5 * time.Millisecond)
 		begun = slices.DeleteFunc(begun, n.cache.DropsSpread)

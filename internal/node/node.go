@@ -28,6 +28,7 @@ import (
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/node/admin"
+	"github.com/freshet/freshet/internal/node/datadir"
 	"github.com/freshet/freshet/internal/node/forward"
 	"github.com/freshet/freshet/internal/postgres/doctor"
 	"github.com/freshet/freshet/internal/postgres/patroni"
@@ -48,6 +49,7 @@ type node struct {
 	memory    *memory.Memory
 	shared    *share.Shared
 	cache     *cache.Cache
+	dataDir   *datadir.Dir
 	keepers   keepers
 	discovery discovery
 	editions  editions
@@ -96,6 +98,11 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 		}()
 	}
 
+	dataDir, err := datadir.Open(cfg.DataDir)
+	if err != nil {
+		return err
+	}
+	defer dataDir.Close()
 	shared, err := newMemory(cfg)
 	if err != nil {
 		return err
@@ -106,7 +113,7 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 		return err
 	}
 	n := &node{id: placement.NodeID(cfg.Name), config: config.NewLive(cfg), logger: logger, started: clock.Now(),
-		memory: shared.Memory, shared: shared, loop: loop}
+		memory: shared.Memory, shared: shared, loop: loop, dataDir: dataDir}
 	defer n.memory.Close()
 	defer loop.Close()
 	n.ticker, n.keepers.standIns = newTicker(n), map[keyspace.Shard]standIn{}
@@ -136,6 +143,8 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 	defer n.shareOwners()()
 	defer n.sharePasts()()
 	n.follow(n.cluster.View())
+	n.startSaving()
+	defer dataDir.Close()
 
 	forwarder := forward.New(forward.Options{Addr: cfg.Advertise, Topology: n.placement.Load, Config: n.config})
 	defer forwarder.Close()
@@ -164,6 +173,7 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 	case err := <-n.cluster.Failed():
 		return err
 	case <-ctx.Done():
+		dataDir.Stop()
 		n.leave(context.WithoutCancel(ctx))
 		return nil
 	}

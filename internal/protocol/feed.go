@@ -58,6 +58,8 @@ type Poll struct {
 	Noted origin.NoteStamp
 	// Lookback, if set, asks for a Report.LookedBack.
 	Lookback *Lookback `codec:"ignorable"`
+	// Changed, if set, asks for a Report.Changed.
+	Changed *ChangedAsk `codec:"ignorable"`
 
 	// TicketStamp tells which EndedRuns the node has.
 	TicketStamp TicketStamp `codec:"ignorable"`

@@ -148,6 +148,8 @@ type Cursor uint64
 type WarmAsk struct {
 	Slots  *keyspace.SlotSet
 	Cursor Cursor
+	// Loaded, if set, spares the entries that it covers.
+	Loaded *Loaded `codec:"ignorable"`
 }
 
 // WarmReply answers the WarmAsk with cursor From.

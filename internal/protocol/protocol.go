@@ -93,7 +93,7 @@ func (m Message) Payload() []byte {
 func (m Message) Size() int {
 	size := 200
 	if m.Report != nil {
-		size += m.Report.Scouted.size()
+		size += m.Report.Scouted.size() + m.Report.Changed.Size()
 	}
 	switch {
 	case m.Poll != nil && m.Poll.Slots != nil:

@@ -108,6 +108,7 @@ type FeedState struct {
 
 	Feed    *Feed
 	Scouted *Scouted
+	Changed *Changed `codec:"ignorable"`
 }
 
 // GuardState says whether the keeper grants fills, and how many.

@@ -91,6 +91,7 @@ func (s *Shard) apply(now clock.Instant, feed *protocol.Feed) {
 		if commit.Filter != nil {
 			v.Filters = append(slices.Clip(v.Filters), &fresh.Filtered{End: commit.End, Keys: commit.Filter})
 			s.fence.forget(commit.End)
+			s.loading.noteFilter(commit.Filter)
 		}
 		for _, change := range commit.Tables {
 			s.dropTable(now, strings.Clone(change.Table), origin.LosesEntries, fresh.Cutoff{Floor: commit.End}, change.Why)
@@ -138,6 +139,7 @@ func (s *Shard) sayByPrimary() {
 func (s *Shard) applyChange(now clock.Instant, l *fresh.Layout, commit *origin.Commit, change *origin.Change) {
 	at, unasked := commit.End, len(commit.Changes) < bulkChanges
 	s.fence.note(change.Key, at)
+	s.loading.noteKey(change.Key)
 	r := l.Route(change.Bucket)
 	if r == nil || r.Shard != s.id && !flaw.On(flaw.Ownership) {
 		return // It is a move's copy or clean-up, or of a reference table that is read from another shard.

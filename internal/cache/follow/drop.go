@@ -92,6 +92,7 @@ func (s *Shard) dropTable(now clock.Instant, name string, loss origin.Loss, cuto
 	if loss == origin.LosesNothing {
 		return
 	}
+	s.loading.noteTable(name)
 	v := &s.next
 	v.Tables = slices.Clone(v.Tables)
 	t := v.Table([]byte(name + ":"))

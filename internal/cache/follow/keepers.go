@@ -268,7 +268,7 @@ func (ks *Keepers) newPoll(now clock.Instant, k *Link, need wal.LSN) *protocol.P
 	}
 	poll.Astray, poll.Alone = ks.shard.incarnation.Astray, ks.shard.incarnation.Alone()
 	poll.Noted = ks.shard.next.Lineage.Noted()
-	poll.Lookback = ks.shard.lookback.asked
+	poll.Lookback, poll.Changed = ks.shard.lookback.asked, ks.changedAsk(now, k)
 	poll.Gap, poll.WritersEnded = ks.gap(k), ks.shard.writersEnded
 	if k.pulse.await(now); need == 0 {
 		k.pulse.poll(now)

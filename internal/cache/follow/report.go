@@ -79,6 +79,7 @@ func (ks *Keepers) takeReport(now clock.Instant, k *Link, report *protocol.Repor
 	if feed := report.Feed; feed != nil && ks.trusts(k) && ks.joins(now, k, feed) {
 		ks.takeFeed(now, k, report)
 	}
+	ks.takeChanged(now, k, report.Changed)
 	if piece := report.Scouted; piece == nil || ks.trusts(k) || finding == protocol.SameLog {
 		ks.takeScouted(now, k, piece)
 	}

@@ -33,6 +33,8 @@ type Shard struct {
 	patches map[string]*patch
 	editor  list.Editor
 	effort  *Effort
+	// loading is set while saved rows are being loaded. It must hear of every key, filter and table that the feed names.
+	loading *loading
 
 	// copiedByPrimary is the highest position that came in a copy from a node which was fed by a primary.
 	// It is in doubt only until this node's own feed gets there, or nodes would keep each other doubting.

@@ -65,6 +65,7 @@ type Warmer struct {
 	transfers      []*transfer
 	lastID         protocol.Registration
 	sample         sample
+	loads          loads
 }
 
 // sample tells whether the node has most of what it is copying, as after a short absence.
@@ -114,6 +115,7 @@ func (w *Warmer) Start(now clock.Instant, m *placement.Map) {
 		w.cold[i] = held[i] & (w.cold[i] | ^w.held[i])
 	}
 	w.held = held
+	w.loads.hold(held)
 	if w.sample.suffices {
 		w.sample = sample{}
 	}
@@ -135,7 +137,7 @@ func (w *Warmer) Tick(now clock.Instant) {
 		}
 		w.startAt = now.Add(delay)
 	}
-	if now < w.startAt {
+	if now < w.startAt || (len(w.transfers) == 0 && w.awaitsLoads(now)) {
 		return
 	}
 	if len(w.transfers) == 0 {
@@ -186,7 +188,7 @@ func (w *Warmer) planTransfers() {
 
 func (w *Warmer) ask(now clock.Instant, t *transfer) {
 	t.asked = now
-	w.Send(t.from, protocol.Message{Registration: t.id, WarmAsk: &protocol.WarmAsk{Slots: t.slots, Cursor: t.cursor}})
+	w.Send(t.from, protocol.Message{Registration: t.id, WarmAsk: &protocol.WarmAsk{Slots: t.slots, Cursor: t.cursor, Loaded: w.loads.kept()}})
 }
 
 // Replied takes a WarmReply.
@@ -233,7 +235,7 @@ func (w *Warmer) Asked(from placement.NodeID, message protocol.Message) {
 		}
 		var dropped []protocol.Entry
 		next, reply.Done = w.Memory.Scan(next, func(key []byte, ref memory.Ref) {
-			if seen++; ask.Slots.Has(ref.Slot()) && !export(key, ref) {
+			if seen++; ask.Slots.Has(ref.Slot()) && !w.wasLoaded(ask.Loaded, ref) && !export(key, ref) {
 				dropped = append(dropped, protocol.Entry{Key: string(key), Bucket: ref.Meta().Bucket})
 			}
 		})

@@ -49,6 +49,7 @@ func (f *Feed) Step(now clock.Instant, describe Describe) {
 	defer func() { f.nodes.shared, f.nodes.listed = piece{}, listed{} }()
 	f.stepLookbacks()
 	for _, n := range f.nodes.list {
+		f.stepChanged(now, n)
 		n.reportDue = n.reportDue || f.dialed(n)
 		f.findCommits(now, n)
 		for feed := f.nextFeed(now, n); feed != nil || n.reportDue; feed = f.nextFeed(now, n) {

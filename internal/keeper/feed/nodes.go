@@ -85,6 +85,7 @@ type Node struct {
 	gap      stream.Gap
 	lookback lookback
 	tickets  ticketHolder
+	changed  changedAsk
 
 	// Since needSince its reads have waited for the feed to reach need, or for a proof as new as
 	// that. provenAt is the last proof that it was told of.
@@ -222,7 +223,7 @@ func (ns *Nodes) LogLost() {
 func (ns *Nodes) Forked() {
 	ns.LogLost()
 	for _, n := range ns.list {
-		n.gap = stream.Gap{}
+		n.gap, n.changed = stream.Gap{}, changedAsk{}
 	}
 }
 
@@ -232,6 +233,9 @@ func (ns *Nodes) Gaps() (gaps []stream.Gap) {
 		if n.gap.From != 0 {
 			gaps = append(gaps, n.gap)
 		}
+	}
+	if gaps == nil {
+		return ns.savedGaps()
 	}
 	return gaps
 }

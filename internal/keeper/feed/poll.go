@@ -46,6 +46,7 @@ func (f *Feed) Polled(now clock.Instant, n *Node, poll *protocol.Poll) {
 	n.noteLookback(poll.Lookback)
 	n.notePage(poll.Page)
 	n.tickets.stamp = poll.TicketStamp
+	f.noteChangedAsk(n, poll.Changed)
 	f.stream.HeardWritersEnded(poll.WritersEnded, poll.Facts)
 	f.prober.Beware(poll.Astray)
 	f.ledger.Durability.HearAlone(now, poll.Alone)

@@ -13,6 +13,7 @@ func (f *Feed) newReport(now clock.Instant, n *Node, feed *protocol.Feed, descri
 	}
 	report.Feed, report.Scouted, report.Verdict = feed, f.scouted(n), f.stream.Verdict(n.gap)
 	report.TicketState = f.ticketState(n, &report.Incarnation)
+	report.Changed, n.changed.answer = n.changed.answer, nil
 	report.Health, report.GuardState = describe(now)
 	return report
 }

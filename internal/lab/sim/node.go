@@ -63,6 +63,8 @@ type process struct {
 	notified                    bool
 	changedAt, choreAt, decayAt virtual.Time
 	unanswered                  int
+	// loading has the shards whose saved rows are being loaded.
+	loading map[keyspace.Shard]bool
 }
 
 func (w *World) addNode() *node {
@@ -85,6 +87,7 @@ func (w *World) start(n *node) {
 	n.process, p.changedAt = p, w.Now()
 	w.register(n, placement.Joining)
 	p.after(w.Between(0, idleTick), p.tick)
+	p.startSaving()
 }
 
 // kill ends a node's process. Its connections close, if the members can hear of it.

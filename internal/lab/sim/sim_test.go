@@ -92,6 +92,7 @@ func (r *Result) add(other Result) {
 	r.Redirected, r.RecordReads = r.Redirected+other.Redirected, r.RecordReads+other.RecordReads
 	r.Writes, r.Faults, r.UsualHits = r.Writes+other.Writes, r.Faults+other.Faults, r.UsualHits+other.UsualHits
 	r.LookupHits, r.TooLong = r.LookupHits+other.LookupHits, r.TooLong+other.TooLong
+	r.Loaded += other.Loaded
 	r.Needless.Add(other.Needless)
 	r.Events, r.Elapsed = r.Events+other.Events, r.Elapsed+other.Elapsed
 }

@@ -65,6 +65,7 @@ type Setup struct {
 	InterlockOff bool
 	// CleanStops is the share of servers' crashes that are fast shutdowns instead.
 	CleanStops float64
+	Saving     Saving
 }
 
 func (s Setup) zone(number int) placement.Zone {
@@ -98,6 +99,8 @@ type Counts struct {
 	Hits, UsualHits, Waited, Refused, Redirected, Lost, Writes, Faults, RecordReads int
 	// LookupHits are among Hits, and TooLong counts the lists that were refused for their length.
 	LookupHits, TooLong int
+	// Loaded counts the saved rows that nodes have taken.
+	Loaded int
 }
 
 // World is one cluster, its store and its clients.
@@ -120,6 +123,8 @@ type World struct {
 	owners   origin.Owners
 	nodes    []*node
 	clients  []*client
+	// files are all that nodes have saved, in order.
+	files []savedFile
 	// noAccounts says that none is written.
 	noAccounts bool
 	// unanswered counts the reads that wait on a living node.

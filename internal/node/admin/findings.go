@@ -126,6 +126,7 @@ func (s Status) nodeFindings() (findings []Finding) {
 		}
 		add(strings.Join(texts, "; "), sentence(cmp.Or(s.Obstacle, DifferenceRemedy)))
 	}
+	findings = append(findings, s.savedRowsFindings()...)
 	if len(s.NeedRestart) > 0 {
 		add("it needs a restart for its file's "+strings.Join(s.NeedRestart, ", "), "")
 	}

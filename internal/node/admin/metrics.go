@@ -53,6 +53,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 		m.gauge("certificate_expiry_timestamp_seconds", float64(s.CertificateExpires.Unix()), "When the node's certificate expires.")
 	}
 	collectTraffic(m, s.Traffic)
+	collectSavedRows(m, s.SavedRows)
 
 	states, silent := map[placement.State]float64{}, 0.0
 	for _, node := range s.Nodes {

@@ -53,6 +53,7 @@ func PrintStatus(w io.Writer, replies []Reply[Status]) error {
 			formatRate(s.Rates.Reads), s.Rates.HitRate(), formatRate(s.Rates.Refusals),
 			formatRate(s.Rates.Spent)+" of "+humanize.Comma(int64(s.Limit)), cmp.Or(string(s.Guard), "none"), s.Admission.label(), strings.Join(members, " "), s.Buckets.String())
 	}
+	printSavedRows(row, answered)
 	findings = slices.Concat(shardFindings(shards), refusalFindings(total, refusals), gathered(findings))
 	if len(answered) > 0 {
 		findings = append(findings, answered[0].bypassFindings()...)

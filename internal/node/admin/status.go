@@ -9,6 +9,7 @@ import (
 	"github.com/freshet/freshet/internal/edge/meter"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/node/datadir"
 )
 
 // Status is the answer to GET /v1/status: one node's Report, and its view of the cluster.
@@ -88,6 +89,8 @@ type Report struct {
 	Unwelcome string `json:"unwelcome,omitempty"`
 	// NeedRestart lists the settings of the file that differ from those in force.
 	NeedRestart []string `json:"need_restart,omitempty"`
+	// SavedRows is nil without a data_dir.
+	SavedRows *datadir.Status `json:"saved_rows,omitempty"`
 	// Shards is indexed by shard number.
 	Shards []ShardStatus `json:"shards"`
 }

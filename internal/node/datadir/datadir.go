@@ -1,0 +1,236 @@
+// Package datadir keeps a node's saved rows in its data_dir. Package saved has the files' form and the rules.
+//
+// Only this package's own goroutines touch the disk, and they hold no lock meanwhile. Whoever waits for them
+// stops when they make no progress, so a full, slow or hung disk costs no read, and holds up no start or stop.
+package datadir
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/cache/saved"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/protocol"
+)
+
+const (
+	// A node saves every shortestPeriod, or less often if it would otherwise write over meanRate bytes a second, which is 1.7 TB a day.
+	shortestPeriod = 30 * time.Second
+	meanRate       = 20e6
+	// A file expires this long after the next was due.
+	lifetime = 10 * time.Minute
+	// A start waits this long to hear whether the directory is usable.
+	startPatience = 200 * time.Millisecond
+	// A stop waits for its save for stopPatience at most, and for stallPatience while that makes no progress.
+	stopPatience, stallPatience = 20 * time.Second, time.Second
+	// reviewTick is how soon a file goes once it has expired, or a spot check has dropped a table.
+	reviewTick = time.Second
+)
+
+// Options are what a Dir needs from a node that has joined.
+type Options struct {
+	Cache  *cache.Cache
+	Shards int
+	Owner  func() saved.Owner
+	// Bytes is what the cache holds.
+	Bytes  func() int64
+	Logger *slog.Logger
+}
+
+// Dir is a node's data_dir. A nil Dir is that of a node which has none, and does nothing.
+type Dir struct {
+	Options
+	disk *disk
+	// claimed is closed once the first attempt to claim the directory has ended, with claimErr.
+	claimed  chan struct{}
+	claimErr error
+
+	// ctx ends all work. stopping asks for the last save, and ended says that nothing more will be done.
+	ctx             context.Context
+	cancel          context.CancelFunc
+	stopping, ended chan struct{}
+	// reviews takes a channel, which is closed once the files have been reviewed.
+	reviews chan chan struct{}
+	// progress counts the steps of saves.
+	progress atomic.Uint64
+	// period is shortestPeriod, except in tests.
+	period time.Duration
+
+	mu     sync.Mutex
+	status Status
+	files  map[keyspace.Shard]fileOnDisk
+}
+
+// fileOnDisk is what decides when a file must go.
+type fileOnDisk struct {
+	drops   protocol.Drops
+	expires time.Time
+}
+
+// Open returns nil for an empty path. It fails only if the path can never be used. Trouble with the disk shows in the Status.
+func Open(path string) (*Dir, error) {
+	if path == "" {
+		return nil, nil //nolint:nilnil // a nil Dir is valid
+	}
+	d := &Dir{disk: &disk{path: path}, claimed: make(chan struct{}), stopping: make(chan struct{}), ended: make(chan struct{}),
+		reviews: make(chan chan struct{}), period: shortestPeriod, files: map[keyspace.Shard]fileOnDisk{}}
+	d.ctx, d.cancel = context.WithCancel(context.Background())
+	d.status.Problem = unanswered
+	go func() {
+		d.claimErr = d.disk.claim()
+		close(d.claimed)
+		<-d.ctx.Done()
+		d.disk.release()
+	}()
+	select {
+	case <-d.claimed:
+		if isMistake(d.claimErr) {
+			d.cancel()
+			return nil, fmt.Errorf("data_dir must be a directory that the node's user can make or write to: %w", d.claimErr)
+		}
+	case <-time.After(startPatience):
+	}
+	return d, nil
+}
+
+// isMistake reports whether an error comes of the configuration. A disk that has failed must not keep a node from starting.
+func isMistake(err error) bool {
+	mistakes := []error{fs.ErrPermission, fs.ErrExist, fs.ErrNotExist, syscall.ENOTDIR, syscall.ENAMETOOLONG, syscall.ELOOP, syscall.EINVAL}
+	return slices.ContainsFunc(mistakes, func(mistake error) bool { return errors.Is(err, mistake) })
+}
+
+// Start loads the files, and from then on saves. The cache must have been configured.
+func (d *Dir) Start(options Options) {
+	if d != nil {
+		d.Options = options
+		go d.run()
+	}
+}
+
+func (d *Dir) run() {
+	defer close(d.ended)
+	<-d.claimed
+	loadCtx, endLoads := context.WithCancel(d.ctx)
+	var loads sync.WaitGroup
+	defer loads.Wait()
+	defer endLoads()
+	if d.noteProblem(d.claimErr); d.claimErr == nil {
+		d.startLoads(loadCtx, &loads)
+	}
+	// Nodes that start together should not save together.
+	due := time.After(d.period - rand.N(d.period/5))
+	trusted, ticks := time.After(crashWindow), time.Tick(reviewTick)
+	for {
+		select {
+		case <-d.ctx.Done():
+			return
+		case <-d.stopping:
+			d.disk.clearLoads()
+			d.saveForStop()
+			return
+		case <-trusted:
+			d.disk.clearLoads()
+		case <-ticks:
+			d.review()
+		case reviewed := <-d.reviews:
+			d.review()
+			close(reviewed)
+		case <-due:
+			due = time.After(d.nextPeriod())
+			d.save(saved.BeginSave(d.Cache), periodic)
+		}
+	}
+}
+
+func (d *Dir) nextPeriod() time.Duration {
+	return max(d.period, time.Duration(float64(d.Bytes())/meanRate*float64(time.Second)))
+}
+
+// review removes the files that have expired, and those from before a drop. A drop says that rows may be wrong, and a node
+// that has no etcd forgets it when it restarts.
+func (d *Dir) review() {
+	d.mu.Lock()
+	var outdated []keyspace.Shard
+	for shard, file := range d.files {
+		drops, _ := d.Cache.LastDrops(clock.Now(), shard)
+		if _, news := file.drops.Merge(drops); len(news) > 0 || time.Now().After(file.expires) {
+			outdated = append(outdated, shard)
+			delete(d.files, shard)
+		}
+	}
+	d.mu.Unlock()
+	for _, shard := range outdated {
+		if err := d.disk.remove(shard); err != nil {
+			d.noteProblem(err)
+		}
+		d.change(shard, func(s *ShardStatus) { s.Saved = Saved{} })
+	}
+}
+
+// Dropped returns once the files from before a drop have been removed, or fails if the disk is too slow for that.
+func (d *Dir) Dropped(ctx context.Context) error {
+	if d == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, stallPatience)
+	defer cancel()
+	reviewed := make(chan struct{})
+	select {
+	case d.reviews <- reviewed:
+	case <-ctx.Done():
+	}
+	select {
+	case <-reviewed:
+		return nil
+	case <-ctx.Done():
+		return errors.New("the rows in data_dir could not be removed in time, and a restart could bring them back; run this again")
+	}
+}
+
+// Stop saves once more, while the node still serves.
+func (d *Dir) Stop() {
+	if d == nil {
+		return
+	}
+	defer d.cancel()
+	close(d.stopping)
+	for deadline := time.After(stopPatience); ; {
+		progress := d.progress.Load()
+		select {
+		case <-d.ended:
+			return
+		case <-deadline:
+		case <-time.After(stallPatience):
+			if d.progress.Load() != progress {
+				continue
+			}
+		}
+		d.Logger.Warn("stopping without saving the rows, since the disk is too slow; the earlier files stay", "data_dir", d.disk.path)
+		return
+	}
+}
+
+// Close ends all work, and must come before the cache's memory is closed. Work that waits for the disk no longer touches the cache.
+func (d *Dir) Close() {
+	if d == nil {
+		return
+	}
+	d.cancel()
+	if d.Cache != nil {
+		select {
+		case <-d.ended:
+		case <-time.After(startPatience):
+		}
+	}
+}

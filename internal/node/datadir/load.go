@@ -1,0 +1,107 @@
+package datadir
+
+import (
+	"context"
+	"errors"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/freshet/freshet/internal/cache/saved"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+)
+
+// catchUpTick is how often a load looks whether the node has caught up.
+const catchUpTick = 5 * time.Millisecond
+
+var errCrashLoop = errors.New("the node has twice crashed within a minute of loading it")
+
+// startLoads loads the shards side by side. It leaves a processor to the reads.
+func (d *Dir) startLoads(ctx context.Context, loads *sync.WaitGroup) {
+	shards, err := d.disk.list(d.Shards)
+	if len(shards) == 0 {
+		d.noteProblem(err)
+		return
+	}
+	crashes, err := d.disk.countLoad()
+	if d.noteProblem(err); err != nil {
+		return
+	}
+	if crashes >= mostCrashes {
+		for _, shard := range shards {
+			d.reject(shard, errCrashLoop)
+		}
+		d.disk.clearLoads()
+		return
+	}
+	turns := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1))
+	for _, shard := range shards {
+		d.change(shard, func(s *ShardStatus) { s.Load.State = Loading })
+		loads.Go(func() { d.load(ctx, shard, turns) })
+	}
+}
+
+// reject removes a file that will never be of use.
+func (d *Dir) reject(shard keyspace.Shard, why error) {
+	d.Logger.Warn("the saved rows were not used", "shard", shard, "why", why)
+	_ = d.disk.remove(shard) // The next save replaces it.
+	d.change(shard, func(s *ShardStatus) { s.Load = Load{State: Unused, Why: why.Error()} })
+}
+
+func (d *Dir) load(ctx context.Context, shard keyspace.Shard, turns chan struct{}) {
+	began := time.Now()
+	file, err := os.Open(d.disk.file(shard))
+	if err != nil {
+		d.reject(shard, err)
+		return
+	}
+	defer file.Close()
+	load, err := saved.Open(file, d.Owner(), shard, began)
+	if err != nil {
+		d.reject(shard, err)
+		return
+	} else if ctx.Err() != nil {
+		return
+	}
+	written, expires := load.Times()
+	d.mu.Lock()
+	d.files[shard] = fileOnDisk{load.Drops(), expires}
+	d.mu.Unlock()
+
+	load.Begin(clock.Now(), d.Cache)
+	outcome := Load{State: Loading, Age: began.Sub(written)}
+	for progress := saved.Stored; progress != saved.Ended; {
+		if load.Read(); ctx.Err() != nil {
+			return
+		}
+		turns <- struct{}{}
+		progress = load.Store(clock.Now())
+		<-turns
+		if progress == saved.CatchingUp {
+			time.Sleep(catchUpTick)
+			outcome.CatchUp = time.Since(began)
+			continue
+		}
+		outcome.Rows, outcome.Changed, outcome.Unfit = load.Loaded, load.Changed, load.Unfit
+		d.change(shard, func(s *ShardStatus) { s.Load = outcome })
+		runtime.Gosched()
+	}
+	d.endLoad(shard, outcome, time.Since(began), load.Err)
+}
+
+func (d *Dir) endLoad(shard keyspace.Shard, outcome Load, took time.Duration, err error) {
+	outcome.State, outcome.Took = Loaded, took
+	if err != nil {
+		outcome.Why = err.Error()
+	}
+	if err != nil && outcome.Rows+outcome.Changed+outcome.Unfit == 0 {
+		outcome.State = Unused
+		d.Logger.Warn("the saved rows were not used", "shard", shard, "why", err)
+	} else {
+		d.Logger.Info("loaded the saved rows", "shard", shard, "rows", outcome.Rows, "changed", outcome.Changed, "unfit", outcome.Unfit,
+			"age", outcome.Age.Round(time.Millisecond), "caught_up_in", outcome.CatchUp.Round(time.Millisecond), "took", took.Round(time.Millisecond), "cut_short", outcome.Why)
+	}
+	d.change(shard, func(s *ShardStatus) { s.Load = outcome })
+}

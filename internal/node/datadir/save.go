@@ -1,0 +1,136 @@
+package datadir
+
+import (
+	"cmp"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/freshet/freshet/internal/cache/saved"
+	"github.com/freshet/freshet/internal/model/keyspace"
+)
+
+// peakRate is the most bytes a second that a periodic save writes. It takes about a fifth of a core.
+const peakRate = 150e6
+
+// A stop waits this long for its shards to have a place, as they lack for a moment when another node has just stopped.
+const placePatience = 500 * time.Millisecond
+
+var errInterrupted = saved.NoPlace("the node is stopping")
+
+// occasion is why a node saves.
+type occasion uint8
+
+const (
+	// A periodic save is paced and synced, and gives way to a stop.
+	periodic occasion = iota
+	// A final save is neither. A reboot that follows a clean stop flushes the files, and a torn one is safe.
+	final
+)
+
+func (d *Dir) saveForStop() {
+	save := saved.BeginSave(d.Cache)
+	lacksPlace := func(f saved.File) bool { return f.Err != nil }
+	for began := time.Now(); slices.ContainsFunc(save.Files, lacksPlace) && time.Since(began) < placePatience && d.ctx.Err() == nil; {
+		time.Sleep(placePatience / 20)
+		d.progress.Add(1)
+		save = saved.BeginSave(d.Cache)
+	}
+	d.save(save, final)
+}
+
+// save replaces the file of each shard that has a place. Any failure leaves the earlier file.
+func (d *Dir) save(save *saved.Save, why occasion) {
+	if !d.Cache.Warm() {
+		return // The earlier files may have more.
+	}
+	if err := d.disk.claim(); err != nil || d.ctx.Err() != nil {
+		d.noteProblem(err)
+		return
+	}
+	began, files := time.Now(), make([]*os.File, len(save.Files))
+	expires := began.Add(d.nextPeriod() + lifetime)
+	save.Create(d.Owner(), began, expires, func(shard keyspace.Shard) (_ io.Writer, err error) {
+		d.progress.Add(1)
+		files[shard], err = os.OpenFile(d.disk.file(shard)+newSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+		return files[shard], err
+	})
+	interruption := d.scan(save, why)
+
+	var problem error
+	var total Saved
+	for i := range save.Files {
+		shard, f := keyspace.Shard(i), &save.Files[i]
+		err := cmp.Or(f.Err, interruption)
+		if files[i] != nil {
+			err = d.finish(files[i], shard, err, why)
+		}
+		if err != nil {
+			d.change(shard, func(s *ShardStatus) { s.NotSaved = err.Error() })
+			if !saved.IsNoPlace(err) {
+				problem = err
+			}
+			continue
+		}
+		d.mu.Lock()
+		d.files[shard] = fileOnDisk{f.Drops, expires}
+		d.status.BytesWritten += uint64(f.Bytes)
+		d.mu.Unlock()
+		d.change(shard, func(s *ShardStatus) { s.Saved, s.NotSaved = Saved{Rows: f.Rows, Bytes: f.Bytes, At: began}, "" })
+		total.Rows, total.Bytes = total.Rows+f.Rows, total.Bytes+f.Bytes
+	}
+	if d.noteProblem(problem); d.ctx.Err() == nil {
+		d.review() // A drop may have come since the scan's end.
+	}
+	if why == final {
+		d.Logger.Info("saved the rows", "rows", total.Rows, "bytes", total.Bytes, "took", time.Since(began).Round(time.Millisecond))
+	}
+}
+
+// scan runs a save to its end, or says why it did not.
+func (d *Dir) scan(save *saved.Save, why occasion) error {
+	var stopping <-chan struct{}
+	if why == periodic {
+		stopping = d.stopping
+	}
+	for due := time.Now(); d.ctx.Err() == nil; {
+		written, done := save.Step()
+		if d.progress.Add(1); done {
+			return nil
+		}
+		select {
+		case <-stopping:
+			return errInterrupted
+		case reviewed := <-d.reviews:
+			d.review()
+			close(reviewed)
+		default:
+		}
+		if why == periodic {
+			// Time that a slow disk has taken is not made up for.
+			due = slices.MaxFunc([]time.Time{due, time.Now().Add(-time.Millisecond)}, time.Time.Compare)
+			due = due.Add(time.Duration(float64(written) / peakRate * float64(time.Second)))
+			time.Sleep(time.Until(due))
+		}
+	}
+	return errInterrupted
+}
+
+// finish puts a new file in the earlier one's place, unless it has failed.
+func (d *Dir) finish(file *os.File, shard keyspace.Shard, err error, why occasion) error {
+	defer d.progress.Add(1)
+	if err == nil && why == periodic {
+		err = file.Sync()
+	}
+	if err = cmp.Or(err, file.Close()); err == nil && d.ctx.Err() != nil {
+		err = errInterrupted // The directory may be another process's by now.
+	}
+	if err == nil {
+		err = os.Rename(file.Name(), d.disk.file(shard))
+	}
+	if err != nil {
+		_ = os.Remove(file.Name()) // The next save or start does it otherwise.
+	}
+	return err
+}

@@ -1,0 +1,31 @@
+package node
+
+import (
+	"github.com/freshet/freshet/internal/cache/saved"
+	"github.com/freshet/freshet/internal/node/admin"
+	"github.com/freshet/freshet/internal/node/datadir"
+)
+
+// startSaving loads the rows in data_dir, if the node has one, and saves them from then on.
+func (n *node) startSaving() {
+	n.dataDir.Start(datadir.Options{
+		Cache: n.cache, Shards: len(n.cluster.View().Spec.Shards), Owner: n.rowsOwner, Logger: n.logger,
+		Bytes: func() int64 { return n.memory.Stats().Bytes },
+	})
+}
+
+// rowsOwner has the peer secret, which no client knows. A single node need not have one that lasts, and so uses the admin's.
+func (n *node) rowsOwner() saved.Owner {
+	cfg := n.config.Load()
+	owner, secrets := saved.Owner{Cluster: n.cluster.View().Cluster.ID, Release: admin.Version()}, cfg.Auth.Peer
+	if cfg.Etcd == nil {
+		secrets = cfg.Auth.Admin
+	}
+	for _, secret := range secrets {
+		owner.Secrets = append(owner.Secrets, secret.Reveal())
+	}
+	if owner.Secrets == nil {
+		owner.Secrets = []string{""}
+	}
+	return owner
+}
