@@ -25,7 +25,7 @@ func benchCommand() *cobra.Command {
 		Short: "Run a workload, and check every read against the promises",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			w, text, err := readWorkload(args[0], shared.cacheMB)
+			w, text, err := shared.readWorkload(args[0])
 			if err != nil {
 				return err
 			}
@@ -147,14 +147,17 @@ func benchMergeCommand() *cobra.Command {
 }
 
 // readWorkload reads a file, and replaces its cache_mb unless that is zero.
-func readWorkload(path string, cacheMB float64) (*workload.Workload, string, error) {
+func (p *planFlags) readWorkload(path string) (*workload.Workload, string, error) {
 	w, err := workload.Load(path)
 	if err != nil {
 		return nil, "", err
 	}
 	text, err := os.ReadFile(path)
-	if err == nil && cacheMB != 0 {
-		text, err = workload.Set(text, "cache_mb", cacheMB)
+	if err == nil && p.cacheMB != 0 {
+		text, err = workload.Set(text, "cache_mb", p.cacheMB)
+	}
+	if err == nil && p.saveRows {
+		text, err = workload.Set(text, "save_rows", true)
 	}
 	return w, string(text), err
 }

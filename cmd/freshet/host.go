@@ -19,13 +19,14 @@ type planFlags struct {
 	cluster, startAt string
 	cacheMB          float64
 	copies           placement.Copies
-	local            bool
+	local, saveRows  bool
 }
 
 func (p *planFlags) add(cmd *cobra.Command) {
 	cmd.Flags().Float64Var(&p.cacheMB, "cache-mb", 0, "replaces the workload's cache_mb: MiB for each shard at scale 1, on all nodes together")
 	cmd.Flags().Var(&p.copies, "copies", "nodes that hold each key: a number, or all (default: as many as the memory allows)")
 	cmd.Flags().BoolVar(&p.local, "local", false, "each application reads the memory of a node on its machine")
+	cmd.Flags().BoolVar(&p.saveRows, "save-rows", false, "give each node a data_dir, as the workload's save_rows does")
 	cmd.Flags().StringVar(&p.cluster, "cluster", "", "`file` that says which machine runs what")
 	cmd.Flags().StringVar(&p.startAt, "start-at", "", "`time` at which warm-up begins, in Unix seconds or as 2030-01-02T15:04:05Z")
 }
@@ -58,7 +59,7 @@ func sandboxHostCommand(dir *string) *cobra.Command {
 		Short: "Run this machine's members, nodes or etcd for one bench run on several machines",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			_, text, err := readWorkload(workloadPath, shared.cacheMB)
+			_, text, err := shared.readWorkload(workloadPath)
 			if err != nil {
 				return err
 			}

@@ -79,6 +79,7 @@ func sandboxUpCommand(dir *string) *cobra.Command {
 	flags.IntVar(&opts.Replicas, "replicas", 2, "replicas in each shard")
 	flags.BoolVar(&opts.Async, "async", false, "acknowledge writes without waiting for a replica")
 	flags.StringVar((*string)(&opts.Acks), "acks", "", "durability declared to the nodes: quorum or primary (default: what the shards provide)")
+	flags.BoolVar(&opts.SaveRows, "save-rows", false, "give each node a data_dir, so that it keeps its rows through faults")
 	flags.BoolVar(&opts.ProxyClients, "proxy-clients", false, "relay client traffic, for partitions from clients where socket filters are not allowed")
 	return cmd
 }

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"math/rand/v2"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 
@@ -50,7 +51,17 @@ func ConnectFreshet(ctx context.Context, s Setting, g *traffic.Generator) (traff
 }
 
 // apps is a traffic.Target of several Go clients. Each call goes to any of them, as behind a balancer.
-type apps []*freshet.Client
+type apps []*app
+
+// app is one application, through all the clients that it has had.
+type app struct {
+	options freshet.Options
+	client  atomic.Pointer[freshet.Client]
+	// formerShare is what its earlier clients were asked for.
+	formerShare atomic.Pointer[report.LocalShare]
+	// restarts says that the workload has an apps_restart, which no session could outlast inside a client.
+	restarts bool
+}
 
 // connect gives the applications the local sockets in turn, if there are any. Their numbers, from first on, decide their zones.
 func connect(ctx context.Context, d Driving, w *workload.Workload, o freshet.Options, first int, sockets []string) (all apps, err error) {
@@ -66,28 +77,32 @@ func connect(ctx context.Context, d Driving, w *workload.Workload, o freshet.Opt
 			all.Close()
 			return nil, err
 		}
-		all = append(all, c)
+		a := &app{options: o, restarts: w.RestartsApps()}
+		a.client.Store(c)
+		a.formerShare.Store(new(report.LocalShare))
+		all = append(all, a)
 	}
 	return all, nil
 }
 
 func (a apps) Close() {
-	for _, c := range a {
-		c.Close()
+	for _, one := range a {
+		one.client.Load().Close()
 	}
 }
 
 // localShare counts the keys that a target has been asked for so far.
 func localShare(target traffic.Target) (share report.LocalShare) {
 	all, _ := target.(apps)
-	for _, c := range all {
-		stats := c.Stats()
+	for _, a := range all {
+		stats := a.client.Load().Stats()
 		share = share.Add(report.LocalShare{Local: int64(stats.Local), All: int64(stats.Reads)})
+		share = share.Add(*a.formerShare.Load())
 	}
 	return share
 }
 
-func (a apps) pick() *freshet.Client { return a[rand.IntN(len(a))] }
+func (a apps) pick() *freshet.Client { return a[rand.IntN(len(a))].client.Load() }
 
 func (a apps) Get(ctx context.Context, key string) (freshet.Row, error) {
 	return a.pick().Get(ctx, key)
@@ -110,8 +125,8 @@ func (a apps) GetManyAsync(ctx context.Context, keys []string, each freshet.Many
 }
 
 func (a apps) NewSession() traffic.Session {
-	if len(a) == 1 {
-		return a[0].NewSession()
+	if len(a) == 1 && !a[0].restarts {
+		return a.pick().NewSession()
 	}
 	return &traveller{apps: a}
 }

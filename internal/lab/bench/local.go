@@ -234,6 +234,9 @@ func (r *localRun) fault(ctx context.Context, f workload.Fault) (err error) {
 		return r.generator.Bulk(ctx, f, func(id trips.ID) bool { return owner(info, id) == f.Shard })
 	case f.Do == workload.AddColumn:
 		return r.addColumn(ctx, f)
+	case f.Do == workload.AppsRestart:
+		r.say("%s begins", f)
+		return restartApps(ctx, r.generator.Target())
 	case r.peer != nil && f.OnTier():
 		return r.peer.Fault(ctx, f, hotKey)
 	case hotKey != "":

@@ -87,6 +87,8 @@ func (s *Sandbox) Check(f workload.Fault) error {
 		return fmt.Errorf("there is no zone %d; this sandbox has 0 to %d", f.Zone, s.opts.Zones-1)
 	case s.opts.Application != nil && needsOwnTables(f.Do):
 		return errors.New("it works on the sandbox's own tables; start one without --schema")
+	case f.Do == workload.AppsRestart:
+		return errors.New("a sandbox has no applications; use it in a workload of freshet bench")
 	case promotes && s.opts.Replicas == 0:
 		return errors.New("this sandbox has no replica to promote")
 	}
@@ -148,6 +150,8 @@ func (r *run) execute() error {
 		return r.killKeepers()
 	case workload.AllNodesKill:
 		return r.killNodes(r.allNodes()...)
+	case workload.AllNodesRestart:
+		return r.restartAllNodes()
 	case workload.NodeRestart:
 		return r.restartNode(r.node())
 	case workload.NodePause:

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/freshet/freshet/internal/lab/sandbox/deafen"
 	"github.com/freshet/freshet/internal/lab/sandbox/relay"
 	"github.com/freshet/freshet/internal/lab/workload"
@@ -50,6 +52,14 @@ func (r *run) restartNode(n *node) error {
 	stopErr := n.stop(r.life)
 	r.report("%s has stopped", n.name)
 	return errors.Join(stopErr, r.startNodes(r.life, []*node{n}))
+}
+
+func (r *run) restartAllNodes() error {
+	var group errgroup.Group
+	for _, n := range r.allNodes() {
+		group.Go(func() error { return r.restartNode(n) })
+	}
+	return group.Wait()
 }
 
 func (r *run) joinNode() error {

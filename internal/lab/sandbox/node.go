@@ -98,6 +98,9 @@ http: {{.HTTP}}
 {{- with .Local}}
 local: {{printf "%q" .}}
 {{- end}}
+{{- with .DataDir}}
+data_dir: {{printf "%q" .}}
+{{- end}}
 peer: {{.Peer}}
 peer_advertise: {{.PeerRelay}}
 zone: {{.Zone}}
@@ -141,11 +144,11 @@ func (n *node) wire() error {
 	}
 	var text strings.Builder
 	err := configTemplate.Execute(&text, struct {
-		Name, Zone, Listen, Addr, HTTP, Peer, PeerRelay, Etcd, Local string
-		MemoryMB                                                     int
-		Options                                                      Options
-		Info                                                         Info
-	}{n.name, n.zone.String(), n.listen, n.addr, n.http, n.peer, n.peerRelay, strings.Join(endpoints, ", "), n.localPath(), s.opts.nodeMB(), s.opts, s.Info()})
+		Name, Zone, Listen, Addr, HTTP, Peer, PeerRelay, Etcd, Local, DataDir string
+		MemoryMB                                                              int
+		Options                                                               Options
+		Info                                                                  Info
+	}{n.name, n.zone.String(), n.listen, n.addr, n.http, n.peer, n.peerRelay, strings.Join(endpoints, ", "), n.localPath(), n.dataDir(), s.opts.nodeMB(), s.opts, s.Info()})
 	if err != nil {
 		return err
 	}
@@ -158,6 +161,14 @@ func (n *node) localPath() string {
 		return ""
 	}
 	return filepath.Join(n.sandbox.sockets, n.name+".sock")
+}
+
+// dataDir is removed when the sandbox closes, as the databases are.
+func (n *node) dataDir() string {
+	if !n.sandbox.opts.SaveRows {
+		return ""
+	}
+	return n.sandbox.path(n.name + ".rows")
 }
 
 func (n *node) configPath() string { return n.sandbox.path(n.name + ".yaml") }

@@ -74,6 +74,8 @@ type Options struct {
 	ProxyClients bool
 	// Local gives each node a socket through which clients can read its memory.
 	Local bool
+	// SaveRows gives each node a data_dir, which outlasts faults.
+	SaveRows bool
 	// Prepare, if set, is called when the shards are ready and before any node starts.
 	Prepare func(context.Context, *Sandbox) error
 	// Log is told of each step of a fault. The default is silence.

@@ -212,6 +212,9 @@ func (s *Sandbox) Close() (err error) {
 		for _, r := range s.relays {
 			r.Close()
 		}
+		for _, n := range s.nodes {
+			errs = append(errs, os.RemoveAll(n.dataDir()))
+		}
 		if s.removeEtcdData != nil {
 			errs = append(errs, s.removeEtcdData())
 		}

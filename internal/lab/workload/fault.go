@@ -42,6 +42,8 @@ const (
 	NodeAdd         Kind = "node_add"
 	KeepersKill     Kind = "keepers_kill"
 	AllNodesKill    Kind = "all_nodes_kill"
+	AllNodesRestart Kind = "all_nodes_restart"
+	AppsRestart     Kind = "apps_restart"
 	CoordinatorDown Kind = "coordinator_down"
 	RangeMove       Kind = "range_move"
 	ZoneLoss        Kind = "zone_loss"
@@ -74,6 +76,8 @@ var faultKeys = map[Kind]keys{
 	NodeAdd:         {},
 	KeepersKill:     {"shard for_s", ""},
 	AllNodesKill:    {"for_s", ""},
+	AllNodesRestart: {},
+	AppsRestart:     {},
 	CoordinatorDown: {"for_s", ""},
 	RangeMove:       {"shard share to_shard", "notify_after_s"},
 	ZoneLoss:        {"zone for_s promote_after_s", "silent"},
@@ -185,9 +189,9 @@ func (f Fault) OnNode() bool {
 	return slices.Contains([]Kind{NodeKill, NodeRestart, NodePause, NodeThrottle, NodePartition}, f.Do)
 }
 
-// OnTier reports whether the fault strikes the cache's own servers rather than the store.
+// OnTier reports whether the fault strikes the cache's own servers or clients rather than the store.
 func (f Fault) OnTier() bool {
-	return f.OnNode() || f.Do == NodeAdd || f.Do == KeepersKill || f.Do == AllNodesKill || f.Do == CoordinatorDown
+	return f.OnNode() || slices.Contains([]Kind{NodeAdd, KeepersKill, AllNodesKill, AllNodesRestart, AppsRestart, CoordinatorDown}, f.Do)
 }
 
 // Affected returns the shards whose reads the fault can delay, out of so many.

@@ -8,7 +8,6 @@ import (
 	"os"
 	"reflect"
 	"slices"
-	"strconv"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -50,22 +49,24 @@ func Parse(text []byte) (*Workload, error) {
 }
 
 // Set returns the text of a workload with another value for one of its own keys, and checks it.
-func Set(text []byte, key string, value float64) ([]byte, error) {
+func Set[T int | float64 | bool](text []byte, key string, value T) ([]byte, error) {
 	var root yaml.Node
 	if err := yaml.Unmarshal(text, &root); err != nil || root.IsZero() {
 		return nil, cmp.Or(err, errors.New("the workload is empty"))
 	}
+	var pairs []*yaml.Node
 	for pair := range slices.Chunk(root.Content[0].Content, 2) {
-		if pair[0].Value == key {
-			*pair[1] = yaml.Node{Kind: yaml.ScalarNode, Value: strconv.FormatFloat(value, 'f', -1, 64)}
+		if pair[0].Value != key {
+			pairs = append(pairs, pair...)
 		}
 	}
+	root.Content[0].Content = append(pairs, &yaml.Node{Kind: yaml.ScalarNode, Value: key}, &yaml.Node{Kind: yaml.ScalarNode, Value: fmt.Sprint(value)})
 	text, err := yaml.Marshal(&root)
 	if err == nil {
 		_, err = Parse(text)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("with %s at %g: %w", key, value, err)
+		return nil, fmt.Errorf("with %s at %v: %w", key, value, err)
 	}
 	return text, nil
 }
@@ -122,7 +123,7 @@ func (w *Workload) UnmarshalYAML(y *yaml.Node) error {
 	}
 	return decode(y, (*plain)(w), "a workload", keys{
 		"name seed warmup_s duration_s min_shards min_nodes origin_limit cache_mb data reads writes sessions",
-		"timeout_ms hedge_after_ms shared_cpus no_scouts wal_keep_mb peer_round_trip_ms copies lookups phases faults random_faults expect",
+		"timeout_ms hedge_after_ms shared_cpus save_rows no_scouts wal_keep_mb peer_round_trip_ms copies lookups phases faults random_faults expect",
 	})
 }
 
@@ -143,7 +144,7 @@ func (c *SizeClass) UnmarshalYAML(y *yaml.Node) error {
 func (r *Reads) UnmarshalYAML(y *yaml.Node) error {
 	type plain Reads
 	r.ChainLength = 3
-	return decode(y, (*plain)(r), "reads", keys{"rate zipf", "cold_share absent_share multi_share multi_size chain_share chain_length strict_share"})
+	return decode(y, (*plain)(r), "reads", keys{"rate zipf", "cold_share absent_share multi_share multi_size chain_share chain_length strict_share retries"})
 }
 
 // UnmarshalYAML checks the keys and fills in defaults.

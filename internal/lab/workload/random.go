@@ -26,7 +26,7 @@ func (r *RandomFaults) UnmarshalYAML(y *yaml.Node) error {
 	type plain RandomFaults
 	r.MaxFor, r.Calm = 12, 30
 	// Added nodes never leave, so a long run would mostly measure a growing cluster. The others are variants.
-	rare := []Kind{NodeAdd, KeepersKill, ReplayPause, ReplayBlock}
+	rare := []Kind{NodeAdd, KeepersKill, ReplayPause, ReplayBlock, AllNodesRestart, AppsRestart}
 	r.Kinds = slices.DeleteFunc(slices.Sorted(maps.Keys(faultKeys)), func(k Kind) bool { return slices.Contains(rare, k) })
 	if err := decode(y, (*plain)(r), "random_faults", keys{"mean_gap_s", "max_for_s calm_s kinds"}); err != nil {
 		return err
@@ -143,7 +143,7 @@ func (w *Workload) draw(rng *rand.Rand, owners []int, nodes int) Fault {
 		if owners[shard] == shard {
 			f.ToShard = (shard + 1) % len(owners)
 		}
-	case NodeAdd:
+	case NodeAdd, AllNodesRestart, AppsRestart:
 	}
 	return f
 }
@@ -158,7 +158,7 @@ func victimsOf(f Fault, owners []int, nodes int) []victim {
 	switch {
 	case f.OnNode():
 		return []victim{{"node", int(f.Node)}}
-	case f.Do == AllNodesKill || f.Do == KeepersKill || f.Do == NodeAdd:
+	case slices.Contains([]Kind{AllNodesKill, AllNodesRestart, AppsRestart, KeepersKill, NodeAdd}, f.Do):
 		var all []victim
 		for node := range nodes {
 			all = append(all, victim{"node", node})

@@ -38,6 +38,8 @@ type Workload struct {
 	SharedCPUs   bool    `yaml:"shared_cpus"`
 	// PeerRoundTripMS is added between the nodes of a sandbox.
 	PeerRoundTripMS float64 `yaml:"peer_round_trip_ms"`
+	// SaveRows gives each node a data_dir, which outlasts faults.
+	SaveRows bool `yaml:"save_rows"`
 	// NoScouts has the members refuse physical replication to the tier. WALKeepMB is their wal_keep_size.
 	NoScouts     bool          `yaml:"no_scouts"`
 	WALKeepMB    int           `yaml:"wal_keep_mb"`
@@ -68,6 +70,12 @@ func (w *Workload) CopiesThatFit(nodes int) placement.Copies {
 		return placement.All
 	}
 	return max(placement.Copies(fit), placement.Pair)
+}
+
+// RestartsApps reports whether any fault may be an apps_restart.
+func (w *Workload) RestartsApps() bool {
+	drawn := w.RandomFaults != nil && slices.Contains(w.RandomFaults.Kinds, AppsRestart)
+	return drawn || slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.Do == AppsRestart })
 }
 
 // StoreSettings are those of PostgreSQL's that the workload decides.
@@ -114,6 +122,8 @@ type Reads struct {
 	ChainLength int     `yaml:"chain_length"`
 	// StrictShare is the share of all reads that are strict single gets.
 	StrictShare float64 `yaml:"strict_share"`
+	// Retries is how often a refused read is sent again.
+	Retries int `yaml:"retries"`
 }
 
 // Writes describes the write load. Rate is scaled.

@@ -88,6 +88,9 @@ shards:
 		fmt.Fprintf(&text, "copies: %s\n", h.Run.Copies)
 	}
 	fmt.Fprintf(&text, "zone: %s\n", h.zoneOf(n.number))
+	if h.Workload.SaveRows {
+		fmt.Fprintf(&text, "data_dir: %s.rows\n", n.name())
+	}
 	if h.Run.Local {
 		fmt.Fprintf(&text, "local: %q\n", h.localSocket(n.number))
 	}

@@ -82,7 +82,7 @@ func (c *child) Up(o Order, info *sandbox.Info) (err error) {
 		OriginLimit: w.OriginLimit, CacheMB: int(math.Ceil(w.CacheMB * float64(shards))),
 		Replicas: o.Store.Replicas, Async: o.Store.Async, Acks: o.Store.Acks,
 		NoScouts: w.NoScouts, Settings: w.StoreSettings(), Copies: o.Run.Copies, PeerRoundTrip: workload.Seconds(w.PeerRoundTripMS / 1000).Duration(),
-		Schema: sandbox.SchemaOf(w), Local: o.Run.Local, Prepare: c.load, Log: slog.New(slog.NewJSONHandler(os.Stderr, nil)),
+		Schema: sandbox.SchemaOf(w), Local: o.Run.Local, SaveRows: w.SaveRows, Prepare: c.load, Log: slog.New(slog.NewJSONHandler(os.Stderr, nil)),
 	}
 	if o.StoreOnly {
 		opts.Nodes = 0

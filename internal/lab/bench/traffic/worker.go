@@ -130,6 +130,10 @@ func (w *worker) reader() Reader {
 }
 
 func (w *worker) answered(i int, row freshet.Row, err error) {
+	if err != nil && w.repeats(err, 0, w.due) {
+		go w.answerAgain(i, err) // A callback must not block.
+		return
+	}
 	w.outcomes[i] = w.judge(w.keys[i], w.due, w.started, row, err)
 	w.unanswered.Add(-1)
 }
@@ -179,6 +183,7 @@ func (w *worker) handle(ctx context.Context) {
 	due, start := w.due, w.started
 	for i, key := range w.keys {
 		row, err := session.Get(ctx, w.names[i])
+		_, row, err = w.repeat(session, w.names[i], due, start, row, err)
 		reply()
 		if err == nil && row != nil {
 			err = decodeAs(key.View(), row)
@@ -205,6 +210,7 @@ func (w *worker) writeAndReadBack() {
 		defer cancel()
 		start := g.Now()
 		row, err := session.Get(ctx, w.names[0])
+		start, row, err = w.repeat(session, w.names[0], acked, start, row, err)
 		w.outcomes = append(w.outcomes, w.judge(key, acked, start, row, err))
 	}
 }
