@@ -33,7 +33,7 @@ type node struct {
 
 	silent, draining bool
 	stalls           int
-	shunnedUntil     instant
+	probation        probation
 	// shed counts the reads that were shed for want of its time, since the last ping told it.
 	shed uint32
 	// skew outlasts connections, since a pause of over a second ends them.

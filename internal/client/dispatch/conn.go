@@ -16,6 +16,8 @@ const (
 	// A connection is pinged every pingEvery, or every idlePingEvery if it has carried no get since the last.
 	pingEvery     = 250 * time.Millisecond
 	idlePingEvery = 2 * time.Second
+	// A node on probation is pinged at each upkeep.
+	probationPingEvery = upkeepEvery / 2
 	// giveUpAfter is the silence that closes a connection. After a partition a new one works at
 	// once, where the old one would wait out TCP's backoff.
 	giveUpAfter = time.Second
@@ -50,6 +52,8 @@ type conn struct {
 	// While owed is set, the node has sent nothing since asked, by the awake clock.
 	asked instant
 	owed  bool
+	// overtaken is when, in that silence, another node first answered one of its gets, or zero.
+	overtaken instant
 	// heard is when, by the awake clock, it was last seen to have sent any byte.
 	heard instant
 	// pinged is when the unanswered ping was sent, by the real clock, or zero.
@@ -127,7 +131,7 @@ func (c *conn) settle(id wire.ID) { c.free, c.gets[id] = append(c.free, id), get
 // expect notes that the node owes a reply.
 func (c *conn) expect(awake instant) {
 	if !c.owed {
-		c.owed, c.asked = true, awake
+		c.owed, c.asked, c.overtaken = true, awake, 0
 	}
 }
 
@@ -185,8 +189,11 @@ func (d *Dispatcher) watch(c *conn) {
 	if min(c.silence(d.awake), d.awake-c.heard) > giveUpAfter && !c.isBehind(d.now) || unanswered > 4*d.options.MaxReads {
 		c.Close()
 	}
+	d.judgeSilence(c)
 	pause := idlePingEvery
-	if c.used || c.node.silent {
+	if c == c.node.main && d.onProbation(c.node) {
+		pause = probationPingEvery
+	} else if c.used || c.node.silent {
 		pause = pingEvery
 	}
 	// Idle connections are all pinged in one upkeep, so that their replies share this process's wake-ups.

@@ -140,7 +140,11 @@ func (d *Dispatcher) attach(addr string, l *link.Link, topology wire.Topology) *
 	case d.life.Err() != nil:
 		return nil
 	case n.main == nil:
-		*n = node{id: n.id, main: c, bulk: n.bulk, addr: addr, skew: n.skew, zone: n.zone, taste: n.taste, distance: n.distance}
+		returns := n.silent
+		*n = node{id: n.id, main: c, bulk: n.bulk, addr: addr, skew: n.skew, probation: n.probation, zone: n.zone, taste: n.taste, distance: n.distance}
+		if returns {
+			d.suspend(n) // It has a feed to catch up with.
+		}
 		d.adopt(n, topology)
 	case n.wantsBulk && n.bulk == nil:
 		n.bulk = c

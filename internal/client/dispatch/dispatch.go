@@ -157,11 +157,11 @@ type Dispatcher struct {
 	dialErr error
 	// usualDelay follows how long replies take, from all nodes.
 	usualDelay time.Duration
-	// Hedging past slow nodes has a budget, and so has asking again for a read that one node holds or refuses.
-	slowHedges, secondOpinions budget
-	waste                      waste
-	bigKeys                    map[string]struct{}
-	stats                      Stats
+	// Hedging past slow nodes has a budget. So has hedging a read that one node holds, and asking again after a refusal.
+	slowHedges, heldHedges, secondOpinions budget
+	waste                                  waste
+	bigKeys                                map[string]struct{}
+	stats                                  Stats
 }
 
 func newDispatcher(options Options) *Dispatcher {
@@ -175,6 +175,7 @@ func newDispatcher(options Options) *Dispatcher {
 		addresses:      map[string]*address{},
 		dialed:         make(chan struct{}, 1),
 		slowHedges:     maxBudget,
+		heldHedges:     maxBudget,
 		secondOpinions: maxBudget,
 		leaders:        leaders{seed: maphash.MakeSeed(), turn: 1},
 		nextSweep:      never,

@@ -21,10 +21,9 @@ const (
 	maxHaste = 250 * time.Millisecond
 	// One holder's refusal stands once the other has been silent for hiccup hedging delays.
 	hiccup = 32
-	// A node is shunned for shunFor once the other holder has answered shunAfter more of its
+	// A node is put on probation once the other holder has answered shunAfter more of its
 	// waiting reads than it has. Trying it again costs a few reads one hedging delay.
 	shunAfter = 16
-	shunFor   = 500 * time.Millisecond
 )
 
 // health orders nodes by how likely they are to answer at once.
@@ -32,7 +31,7 @@ type health uint8
 
 const (
 	healthy health = iota
-	// shunned nodes are about to close, keep stalling reads that others answer, or are in a zone that may be lost.
+	// shunned nodes are about to close, are on probation, or are in a zone that may be lost.
 	shunned
 	// silent nodes have let a read go overdue, and have sent nothing since.
 	silent
@@ -45,7 +44,7 @@ func (d *Dispatcher) health(n *node) health {
 		return down
 	case n.silent:
 		return silent
-	case n.draining || d.now < n.shunnedUntil, n.zone != nil && n.zone.silent:
+	case n.draining || d.onProbation(n), n.zone != nil && n.zone.silent:
 		return shunned
 	}
 	return healthy
@@ -54,18 +53,25 @@ func (d *Dispatcher) health(n *node) health {
 // stalled notes that a node held or refused a read which another answered at once. That is how
 // a node looks when it is cut off from its peers, and has no proofs.
 func (d *Dispatcher) stalled(n *node) {
-	d.secondOpinions.refund()
 	if n.stalls++; n.stalls >= shunAfter {
-		n.stalls, n.shunnedUntil = 0, d.now+shunFor
+		n.stalls = 0
+		d.suspend(n)
 	}
 }
 
-// budget allows one hedge for every ten reads, so that hedges add little to an overload.
+// budget limits the reads that go to a second node. Each read earns a little, and each hedge that wins earns
+// much, so hedges add little to an overload in which all nodes are alike.
 type budget int
 
 const (
-	hedgeCost budget = 10
+	hedgeCost budget = 50
 	maxBudget        = 1000 * hedgeCost
+	// One read in fifty may be hedged in vain. One in ten may be asked again after a refusal, since it would otherwise fail.
+	hedgeShare, refusalShare = hedgeCost / 50, hedgeCost / 10
+	// A hedge past a slow node can win by chance, so even if all do, only one read in ten gets one.
+	slowHedgeWon = hedgeCost * 4 / 5
+	// A node that holds what another answers at once lacks proofs, and all its reads will need a hedge.
+	heldHedgeWon = 2 * hedgeCost
 )
 
 // charge is for a row that arrived in vain, as one hedge for each 16 KiB. Big rows are slow
@@ -81,10 +87,7 @@ func (b *budget) spend() bool {
 	return true
 }
 
-// refund gives back the cost of a hedge that helped.
-func (b *budget) refund() { *b = min(*b+hedgeCost, maxBudget) }
-
-func (b *budget) earn() { *b = min(*b+1, maxBudget) }
+func (b *budget) earn(more budget) { *b = min(*b+more, maxBudget) }
 
 // waste follows the share of recent reads that a node answered in vain.
 //
@@ -207,7 +210,7 @@ func (d *Dispatcher) hedge(c *call, a *attempt) {
 		return
 	case conn.node.silent:
 	case a.pending:
-		payer = &d.secondOpinions
+		payer = &d.heldHedges
 	case conn.isBehind(d.now):
 		// The answer may be here already, unread.
 		if payer = &d.slowHedges; !desperate {

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -32,6 +33,8 @@ type tierShape struct {
 	readWork    time.Duration
 	// local says that all of them share the first node's machine, and read its memory until it is lost. The others are idle until then.
 	local bool
+	// use, if set, replaces the 70%.
+	use float64
 }
 
 func (s tierShape) String() string {
@@ -40,7 +43,7 @@ func (s tierShape) String() string {
 
 // rate is one application's reads a second.
 func (s tierShape) rate() float64 {
-	return (0.7*float64(s.nodes)/float64(s.apps) - 1000*packetWork.Seconds()) / s.readWork.Seconds()
+	return (cmp.Or(s.use, 0.7)*float64(s.nodes)/float64(s.apps) - 1000*packetWork.Seconds()) / s.readWork.Seconds()
 }
 
 // modelNode serves its connections in turn, each with all that it has sent.
@@ -51,6 +54,8 @@ type modelNode struct {
 	served         int
 	rate, busy     float64
 	stopped        bool
+	// paused, if set, says when it does not run.
+	paused func(now instant) bool
 }
 
 type modelConn struct {
@@ -187,6 +192,9 @@ func (t *tier) serve(n *modelNode) {
 		n.rate += (float64(n.served)/gaugeEvery.Seconds() - n.rate) / 3
 		n.busy += (min(n.worked.Seconds()/gaugeEvery.Seconds(), 1) - n.busy) / 3
 		n.served, n.worked = 0, 0
+	}
+	if n.paused != nil && n.paused(t.now) {
+		return
 	}
 	for !n.stopped && len(n.ready) > 0 && n.freeAt < t.now+hop {
 		c, work := n.ready[0], packetWork

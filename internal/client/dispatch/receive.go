@@ -50,6 +50,7 @@ func (r *receiver) handleAll(frames []wire.Frame) error {
 }
 
 func (r *receiver) handleBatch(frames []wire.Frame) (err error) {
+	r.judgeSilence(r.conn)
 	r.conn.owed = false
 	if n := r.conn.node; n.main == r.conn {
 		n.silent = false
@@ -176,6 +177,7 @@ func (r *receiver) answer(body []byte) error {
 	this, other := c.on(r.conn)
 	r.awaited = true
 	waited, arrived := this.pending, this.arrived
+	hedged := other.conn != nil && other.sent < this.sent
 	if !waited {
 		arrived = r.conn.arrived
 		r.conn.sampleSkew(this.left)
@@ -190,7 +192,7 @@ func (r *receiver) answer(body []byte) error {
 			r.declined(c, other)
 			break
 		}
-		r.judge(c, waited, other)
+		r.judge(c, waited, hedged, other)
 		r.noteSize(r.conn, c.key, len(answer.Row))
 		table, _ := keyspace.TableName(c.key)
 		r.end(&r.ended, ending{call: c, row: answer.Row, columns: r.conn.types[table], token: answer.Token, answered: true})
@@ -213,15 +215,21 @@ func (r *receiver) answer(body []byte) error {
 	return nil
 }
 
-// judge compares the node that answered a call with the one that had it before.
-func (r *receiver) judge(c *call, waited bool, other *attempt) {
+// judge compares the node that answered a call with the one that had it before. Hedged says that the answer is to a hedge.
+func (r *receiver) judge(c *call, waited, hedged bool, other *attempt) {
 	switch n := r.conn.node; {
 	case waited:
 		n.stalls = max(n.stalls-1, 0)
 	case other.pending:
+		r.heldHedges.earn(heldHedgeWon)
 		r.stalled(other.conn.node)
 	case c.refusal != nil && c.declined[0] != nil:
+		r.secondOpinions.earn(hedgeCost)
 		r.stalled(c.declined[0])
+	case hedged && !other.conn.node.silent:
+		r.slowHedges.earn(slowHedgeWon)
+	case hedged && other.conn.overtaken == 0:
+		other.conn.overtaken = r.awake
 	}
 }
 

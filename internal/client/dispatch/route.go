@@ -28,8 +28,9 @@ func (d *Dispatcher) admit(r *query, out *endings) {
 		d.stats.Reads++
 	}
 	d.waste.noteRead()
-	d.slowHedges.earn()
-	d.secondOpinions.earn()
+	d.slowHedges.earn(hedgeShare)
+	d.heldHedges.earn(hedgeShare)
+	d.secondOpinions.earn(refusalShare)
 	// The loop wakes soon even on a slow network, since it also sends the reads that gather behind this one.
 	soon := min(d.now+min(d.options.HedgeAfter, firstLook), c.deadline)
 	look := min(soon+min(3*d.usualDelay, maxNeglect), c.deadline)
