@@ -58,7 +58,7 @@ type conn struct {
 	heard instant
 	// pinged is when the unanswered ping was sent, by the real clock, or zero.
 	pinged, lastPing instant
-	// pingedSilent says that the node was silent then.
+	// pingedSilent says that the node was silent then, or on probation.
 	pingedSilent bool
 	// arrived is when, by the node's clock, it got the requests that it is now replying to.
 	arrived clock.Instant
@@ -212,7 +212,7 @@ func (d *Dispatcher) ping(c *conn) {
 	}
 	c.out = wire.AppendPing(c.out, c.node.shed)
 	c.pinged, c.lastPing, c.used, c.node.shed = d.now, d.now, false, 0
-	c.pingedSilent = c.node.silent
+	c.pingedSilent = c.node.silent || d.onProbation(c.node)
 	d.unsent.Store(true)
 }
 

@@ -8,9 +8,9 @@ import (
 // idleTier has so much room that only the choice of node can make a read late.
 var idleTier = tierShape{nodes: 6, apps: 24, readWork: 100 * time.Microsecond, use: 0.15}
 
-// runsFor is a CPU limit, as the kernel applies it.
+// runsFor is a CPU limit, as the kernel applies it. Its period drifts past that of the pings.
 func runsFor(ofEach100ms time.Duration) func(instant) bool {
-	return func(now instant) bool { return now%(100*time.Millisecond) >= ofEach100ms }
+	return func(now instant) bool { return now%(101*time.Millisecond) >= ofEach100ms }
 }
 
 // users counts the applications that would send a read to the first node.
@@ -30,7 +30,7 @@ func TestClientsLeaveAThrottledNodeAndReturnByDegrees(t *testing.T) {
 		before := tier.users()
 		tier.servers[0].paused = runsFor(runs)
 		lost := tier.run(time.Second)
-		for range 30 {
+		for range 100 {
 			if lost += tier.run(100 * time.Millisecond); tier.users() > before/2 {
 				t.Fatalf("running %v in 100: %d of %d clients are back too soon", runs, tier.users(), before)
 			}
