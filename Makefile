@@ -82,22 +82,22 @@ test-servers: postgres
 # The slowest packages come first.
 test-packages: postgres
 	$(GO_TEST) -p $(PACKAGES_AT_ONCE) -parallel $(TESTS_AT_ONCE) -skip '$(TIMED)' $(TESTFLAGS) \
-		$$($(GO) list ./internal/cluster ./internal/postgres/setup ./internal/postgres/stream ./rollout ./... | grep -Ev '/(lab/sim|lab/sim/ticketing|lab/bench|test/e2e)$$')
+		$$($(GO) list ./internal/cluster ./internal/postgres/setup ./internal/postgres/stream ./rollout ./... | grep -Ev '/(lab/sim|lab/bench|test/e2e)$$')
 	$(GO) test -C test/audit $(TESTFLAGS) ./...
 
 test-e2e: postgres
 	$(GO_TEST) -parallel $(CLUSTERS_AT_ONCE) -skip '$(TIMED)' $(TESTFLAGS) ./test/e2e
 
 test-simulator:
-	$(SIMULATE) $(filter-out -race,$(TESTFLAGS)) ./internal/lab/sim ./internal/lab/sim/ticketing
+	$(SIMULATE) $(filter-out -race,$(TESTFLAGS)) ./internal/lab/sim
 
 # Under the race detector the simulator tries a twentieth of its seeds.
 test-simulator-race:
-	$(SIMULATE) -race $(filter-out -race,$(TESTFLAGS)) ./internal/lab/sim ./internal/lab/sim/ticketing
+	$(SIMULATE) -race $(filter-out -race,$(TESTFLAGS)) ./internal/lab/sim
 
 # Shows that the simulator catches the absence of each rule.
 test-flaws:
-	$(SIMULATE) -tags freshet_flaws -run 'Without|Flaw' ./internal/lab/sim ./internal/lab/sim/ticketing
+	$(SIMULATE) -tags freshet_flaws -run 'Without|Flaw' ./internal/lab/sim
 
 test-surroundings: postgres
 	+@$(call side-by-side,test-clients $(CLIENT_CHECKS) test-releases test-chart $(if $(RACE),test-simulator-race))

@@ -41,6 +41,8 @@ type waiter struct {
 	need wal.LSN
 	// Until patience, if that is set, it waits for the feed alone and asks for no fill.
 	patience clock.Instant
+	// askedElsewhere says that other shards have been asked for its tickets' commits.
+	askedElsewhere bool
 }
 
 // Await implements Reader.
@@ -83,10 +85,12 @@ func (c *Cache) dispatch(now clock.Instant, w *waiter) {
 		} else if l.AwaitsDefinition(r.Shard, w.Key) {
 			reason, awaited = redefined, r.Shard
 		} else if l.Doubts(s.feed.Published.Load(), w.terms()) {
+			c.askAboutTickets(now, l, w, r.Shard)
 			if reason = inDoubt; s.feed.Published.Load().Solo {
 				c.withShard(r.Shard, func(s *shard) { s.keepers.AskForDial(now, w.Arrived) })
 			}
 		} else {
+			c.askAboutTickets(now, l, w, r.Shard)
 			s.waiting.await(now, w, key, bucket)
 			return
 		}

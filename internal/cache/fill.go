@@ -68,7 +68,7 @@ func (s *fills) sendWant(now clock.Instant, wq *queue) (again clock.Instant) {
 		} else if now < waiter.patience {
 			again = min(again, waiter.patience)
 		} else {
-			want.Need, want.Asker = max(want.Need, waiter.need), waiter.Asker
+			want.Need, want.Asker = max(want.Need, waiter.fillNeed()), waiter.Asker
 			want.Wait = max(want.Wait, waiter.deadline.Sub(now))
 		}
 	}

@@ -74,7 +74,7 @@ func (s *waiting) await(now clock.Instant, w *waiter, key string, bucket keyspac
 	wq.waiters, wq.deadline = append(wq.waiters, w), min(wq.deadline, w.deadline)
 	s.waiters.add(key, 1)
 
-	if w.patience = 0; s.keepers.Hurry(now, w.Arrived, w.need) {
+	if w.patience = 0; s.hurry(now, w) {
 		if !wq.onFeed {
 			wq.onFeed, s.onFeed = true, append(s.onFeed, wq)
 		}
@@ -246,11 +246,11 @@ func (s *waiting) retry(now clock.Instant, wq *queue) {
 		return
 	}
 	s.dismiss(now, wq, func(w *waiter) bool {
+		if s.answerFromMemory(w, wq.slot) || s.takeEnds(now, wq, w) {
+			return true
+		}
 		if w.need <= s.feed.View().Applied {
 			w.patience = 0
-		}
-		if s.answerFromMemory(w, wq.slot) {
-			return true
 		}
 		if horizon := s.feed.View().Horizon; w.Mode == Strict && now < w.patience && horizon >= w.Arrived {
 			s.keepers.Hurry(now, horizon+1, wal.Never) // The next round of probes may make its row certain.

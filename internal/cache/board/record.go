@@ -18,7 +18,7 @@ const (
 	MaxRuns     = 4
 )
 
-// Record is what the board has of one shard. Set and SetTables belong between its Begin and End.
+// Record is what the board has of one shard. Its setters belong between its Begin and End.
 type Record struct {
 	// The first two cache lines have all that most hits read.
 	sequence
@@ -43,6 +43,7 @@ type Record struct {
 	runs                     [MaxRuns]run
 	forks                    [MaxForks]fork
 	ceilings                 [MaxCeilings]ceiling
+	progress                 progress
 }
 
 // State is what a record says of its shard. Where nothing else is said, a field is as in fresh.View.

@@ -42,24 +42,26 @@ func (b *Board) passSession(id keyspace.Shard, own *Record, meta *memory.Meta, r
 	if err != nil {
 		return false
 	}
-	brought, kept := len(s.parts), s.parts[:0]
+	brought, kept, changed := len(s.parts), s.parts[:0], false
 	for i := range s.parts {
 		part := &s.parts[i]
-		var settled wal.LSN
-		var satisfied bool
+		var implied, satisfied bool
+		kind := part.Kind
 		if part.Shard == id {
-			settled, satisfied = own.settled.get(), own.knows(part, r.Arrived) && own.reaches(meta, part)
+			known := own.knows(part, r.Arrived)
+			asks := own.asks(part)
+			implied, satisfied = asks <= own.settled.get(), known && own.reaches(meta, asks)
 		} else {
-			settled, satisfied = b.passElsewhere(own, part, r.Arrived)
+			implied, satisfied = b.passElsewhere(own, part, r.Arrived)
 		}
 		if !satisfied {
 			return false
 		}
-		if part.Asks() > settled { // otherwise the staleness bound implies it
+		if !implied { // by the staleness bound
 			kept = append(kept, *part)
 		}
+		changed = changed || implied || part.Kind != kind
 	}
-	changed := len(kept) != brought
 
 	// The session must not go back behind the value that it is about to see.
 	if version := Version(meta); version.LSN > own.settled.get() {
@@ -114,11 +116,11 @@ func AppendToken(dst []byte, parts []token.Part, brought []byte, changed bool) [
 	return token.Append(dst, compact)
 }
 
-// passElsewhere reports whether a part of another shard asks nothing of the read, and returns how far that shard has settled.
-func (b *Board) passElsewhere(own *Record, part *token.Part, arrived clock.Instant) (settled wal.LSN, ok bool) {
+// passElsewhere reports whether a part of another shard asks nothing of the read, and whether the staleness bound implies it.
+func (b *Board) passElsewhere(own *Record, part *token.Part, arrived clock.Instant) (implied, ok bool) {
 	other := b.listed(part.Shard)
 	if other == nil {
-		return 0, false
+		return false, false
 	}
 	record := other.open()
 	// That shard may have taken the key, in a move that this node has not heard of.
@@ -126,22 +128,37 @@ func (b *Board) passElsewhere(own *Record, part *token.Part, arrived clock.Insta
 	// Or the key has come from there, after a failover that this node has not heard of.
 	unheardLoss := part.Epoch < own.standing.epoch.get() && other.confirmed.get() < own.factsAt.get()
 	ok = !unheardMove && !unheardLoss && other.knows(part, arrived)
-	settled = other.settled.get()
-	return settled, ok && record.held()
+	asks := other.asks(part)
+	// A take can come between a ticket and a write, so only a commit's epoch tells.
+	epochIsFinal := !part.IsTicket() || (part.Kind == token.Committed && asks != wal.Never)
+	ok = ok && (epochIsFinal || asks <= other.applied.get())
+	return asks <= other.settled.get(), ok && record.held()
+}
+
+// asks returns how far a read must reflect the log for a part. It resolves a ticket whose commit is listed.
+func (r *Record) asks(part *token.Part) wal.LSN {
+	if part.IsTicket() {
+		return r.progress.end(part)
+	}
+	return part.Asks()
 }
 
 // knows reports whether all that a part stands for lies at or below its position, on the log that the node follows.
 func (r *Record) knows(part *token.Part, arrived clock.Instant) bool {
 	ours := (part.Badge == 0 || part.Badge == r.badge.get()) && (part.Database == 0 || part.Database == r.database.get())
-	if !r.usual.get() || !ours || part.IsTicket() || part.Epoch < r.standing.seizedBelow.get() {
+	if !r.usual.get() || !ours || part.Epoch < r.standing.seizedBelow.get() {
 		return false
 	}
 	at, current := part.Position, part.Incarnation == r.current.get()
 	if part.Open() {
 		return current && !part.Unread()
 	}
+	flushed := part.Asks()
+	if part.IsTicket() {
+		flushed = max(part.Mark(), part.End)
+	}
 	// A primary that no longer has what it had flushed was rolled back, memory and all.
-	if rolledBack := part.Asks() > r.held.get() && r.seen.get() >= arrived; rolledBack && current && part.Exact {
+	if rolledBack := flushed > r.held.get() && r.seen.get() >= arrived; rolledBack && current && part.Exact {
 		return false
 	}
 	for i := range r.runCount.upTo(MaxRuns) {
@@ -163,9 +180,9 @@ func (r *run) has(at wal.LSN, exact bool) bool {
 }
 
 // reaches reports whether a tracked entry is current as far as a part asks: see fresh.View.Reach.
-func (r *Record) reaches(meta *memory.Meta, part *token.Part) bool {
+func (r *Record) reaches(meta *memory.Meta, asks wal.LSN) bool {
 	through := max(meta.Lower, r.applied.get())
-	return part.Asks() < through || part.Asks() == through && !r.byPrimary.get()
+	return asks < through || (asks == through && !r.byPrimary.get())
 }
 
 // place returns the part for a position, in the name of the last run of its timeline, if that is known to have it.

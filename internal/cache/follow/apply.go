@@ -104,6 +104,7 @@ func (s *Shard) apply(now clock.Instant, feed *protocol.Feed) {
 			s.applyChange(now, l, commit, &commit.Changes[i])
 		}
 	}
+	s.listCommits(feed)
 	v.Applied, v.Horizon = max(v.Applied, feed.To), max(v.Horizon, feed.Horizon)
 	v.ByPrimary = now.Sub(s.primaryAt) < protocol.Bound || v.Applied < s.copiedByPrimary
 	s.publish()

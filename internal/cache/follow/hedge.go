@@ -3,7 +3,9 @@ package follow
 import (
 	"time"
 
+	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
@@ -19,9 +21,11 @@ const (
 
 type hedge struct {
 	// One read at a time is watched, from since until the feed reaches its need.
-	need  wal.LSN
-	since clock.Instant
-	until clock.Instant
+	need wal.LSN
+	// If the need is fresh.Unlisted, it is until the feed lists a commit.
+	commit origin.XID
+	since  clock.Instant
+	until  clock.Instant
 	// slow counts the watched reads that were, since the last that the source alone answered in time.
 	slow int
 }
@@ -29,7 +33,8 @@ type hedge struct {
 // watching reports whether the watched read is still waiting.
 func (ks *Keepers) watching() bool {
 	v, h := &ks.shard.next, &ks.hedge
-	return h.since != 0 && v.Applied < h.need && v.Horizon < h.since
+	listed := h.need == fresh.Unlisted && !ks.shard.awaits(h.commit)
+	return h.since != 0 && v.Applied < h.need && v.Horizon < h.since && !listed
 }
 
 // checkFeed starts to hedge if the watched read has waited for too long.

@@ -271,6 +271,7 @@ func (s *Shard) adoptHistory(now clock.Instant, report *protocol.Report) bool {
 func (s *Shard) rewind(now clock.Instant, history wal.History, shared wal.LSN) {
 	v := &s.next
 	s.knowledge.KeepIfHanded(s.id)
+	s.followTickets(0)
 	if v.ScoutFrom() > shared {
 		s.dropScouted()
 	}

@@ -216,6 +216,7 @@ type Link struct {
 	// poll asked, a node that is slow to take a piece would be sent the same keys again and again.
 	scoutAskedAt clock.Instant
 	twoPrimaries bool
+	tickets      protocol.TicketSupport
 	// looksBack says that its last report was of the run that a Lookback asks about, and had no answer yet.
 	looksBack bool
 
@@ -280,6 +281,7 @@ func (ks *Keepers) newPoll(now clock.Instant, k *Link, need wal.LSN) *protocol.P
 	poll.Follow, poll.Listens = k.follow, k != ks.source
 	poll.Backlogged = k.pulse.backlogged(now, ks.pollInterval)
 	poll.Partner, poll.Opinion = ks.partner(now, k), ks.opinion(now, k)
+	ks.addTickets(k, poll)
 	return poll
 }
 

@@ -19,7 +19,7 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 		ID: k.ID, Heard: k.Heard, follow: k.follow, pulse: k.pulse, told: k.told, stream: k.stream, scoutAskedAt: k.scoutAskedAt, dispute: k.dispute,
 		reportedAt: now, registered: report.Registered, guard: report.Guard, budget: report.Budget, problem: report.Problem,
 		drops: report.Drops, proofs: report.Proofs, stalling: report.Stalling, aside: report.Aside, doubts: report.Doubts,
-		twoPrimaries: report.TwoPrimaries,
+		twoPrimaries: report.TwoPrimaries, tickets: report.Tickets,
 	}
 	if report.Polled >= k.scoutAskedAt {
 		k.scoutAskedAt = 0
@@ -41,6 +41,9 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 	}
 	if ks.shard.rewinds != rewinds {
 		ks.forgetOffers()
+	}
+	if onLog {
+		ks.takeTickets(now, report)
 	}
 	if onLog && ks.shard.adoptFacts(now, report) {
 		ks.takeReport(now, k, report, finding)

@@ -64,6 +64,9 @@ type Shard struct {
 	durable []sighting
 	// shown is how far the primary shows every commit.
 	shown wal.LSN
+	// wantedPages and awaited are what keepers have been asked for the sake of tickets.
+	wantedPages []protocol.PageRequest
+	awaited     []awaitedCommit
 	// primaryAt is the last feed or fill that came from a primary, and scoutedAt the last piece from a scout.
 	primaryAt, scoutedAt clock.Instant
 }
@@ -87,6 +90,7 @@ func NewShard(id keyspace.Shard, knowledge *fresh.Knowledge, entries *memory.Mem
 func (s *Shard) View() *fresh.View { return &s.next }
 
 func (s *Shard) publish() {
+	s.next.Tickets.Epoch = s.Facts.Version().Epoch
 	v := s.next
 	s.Published.Store(&v)
 }
@@ -133,6 +137,7 @@ func (s *Shard) settle(now clock.Instant) {
 	}
 	if n > 0 {
 		s.durable = slices.Delete(s.durable, 0, n)
+		s.next.Tickets.Present.Settle(s.next.Settled)
 		s.publish()
 	}
 }

@@ -36,6 +36,9 @@ func (v *View) judge(brought *token.Part, arrived clock.Instant) (fate, wal.LSN)
 	if end, onHistory := v.History.End(part.Position.Timeline); flaw.On(flaw.Incarnation) && onHistory && part.Position.LSN <= end {
 		return familiar, end
 	}
+	if part.IsTicket() && part.Incarnation != g.Current && !mayPrecedeRollback {
+		return v.judgeEnded(part, arrived), 0
+	}
 	f, end := v.infer(part, arrived)
 	// Only a writer's part of an earlier run can be checked against the database's record of that run.
 	checkable := part.Exact && part.Incarnation != g.Current && !v.disowns(part)
@@ -88,7 +91,7 @@ func (v *View) judgeOfRun(r *run, part *token.Part, arrived clock.Instant) (fate
 	pastSafeFailover := pastFork && r.outlives(v.History)
 	upgradeUndone := r.UpgradedTo != 0 && r.History.System != v.History.System
 	onlySuspected := !r.Wrote.Lacks(lsn) && seam.Min(r.suspected).Lacks(min(lsn, r.shared))
-	pastCurrentLog := part.Exact && r.name == g.Current && part.Asks() > g.progress.Held
+	pastCurrentLog := part.Exact && r.name == g.Current && v.pastItsLog(part)
 	switch {
 	case lsn < r.floor:
 		return lostIf(v.confirmed(arrived)), 0
@@ -226,7 +229,7 @@ func lostIf(sure bool) fate {
 
 // implies reports whether the staleness bound asks for all that a part does.
 func (v *View) implies(part *token.Part, arrived clock.Instant) bool {
-	if part.Asks() > v.Settled {
+	if v.asks(part) > v.Settled {
 		return false
 	}
 	f, _ := v.judge(part, arrived)

@@ -391,7 +391,7 @@ func (g *Lineage) inDatabase(r *run, part *token.Part) bool {
 // place moves a part to a position of the history, in the name of the last incarnation known to have it.
 func (v *View) place(part *token.Part, at wal.Position) {
 	g := &v.Lineage
-	part.Position, part.Incarnation, part.Exact, part.Database = at, g.Current, false, 0
+	*part = token.Part{Shard: part.Shard, Badge: part.Badge, Epoch: part.Epoch, Position: at, Incarnation: g.Current, Key: part.Key}
 	for i := len(g.runs) - 1; i >= 0; i-- {
 		r := &g.runs[i]
 		ofThisLog := r.History.Timeline == at.Timeline && r.History.System == v.History.System && r.floor != wal.Never

@@ -80,7 +80,7 @@ func (t *session) mayHaveBeenThere(l *Layout, part *token.Part, f fate) bool {
 		return f >= doubtful && part.Epoch > origin.FirstEpoch && undone
 	}
 	// The log that had the take may be lost, and the move abandoned since. Later claims have then left no trace of it.
-	return behind || f >= doubtful && (len(part.Key) > 0 || part.Epoch > origin.FirstEpoch || l.seenOf(bucket).Latest.Shard == part.Shard)
+	return behind || f >= doubtful && (len(part.Key) > 0 || part.IsTicket() || part.Epoch > origin.FirstEpoch || l.seenOf(bucket).Latest.Shard == part.Shard)
 }
 
 // meets reports whether some part has this fate for the read, or a worse one.
@@ -123,6 +123,8 @@ func (t *session) forgetLost(l *Layout, v *View) (loss string) {
 			part.MakeOpen() // Its writes to other buckets may have survived.
 		case seized, l.lostWithShard(part, t.read.Key):
 			t.parts = slices.Delete(t.parts, i, i+1)
+		case part.IsTicket():
+			t.replaceLostTicket(l, i)
 		default:
 			written := l.View(part.Shard)
 			_, end := written.judge(part, t.read.Arrived)
@@ -135,6 +137,25 @@ func (t *session) forgetLost(l *Layout, v *View) (loss string) {
 		}
 	}
 	return loss
+}
+
+// replaceLostTicket puts the primary's present position in a ticket's place. The ticket may have replaced others whose commits
+// survive, and after a needless alarm its own is still owed. Those may be of its epoch, which a later seizure would have to report, or of any since.
+func (t *session) replaceLostTicket(l *Layout, i int) {
+	part, written := &t.parts[i], l.View(t.parts[i].Shard)
+	if flaw.On(flaw.NoRemainder) {
+		t.parts = slices.Delete(t.parts, i, i+1)
+		return
+	}
+	epoch := l.Epoch(part.Shard)
+	if part.Badge != written.Badge {
+		part.Badge, part.Epoch = written.Badge, epoch
+	}
+	written.place(part, wal.Position{Timeline: written.History.Timeline, LSN: max(written.Applied, written.Lineage.progress.Held)})
+	if later := *part; later.Epoch < epoch {
+		later.Epoch = epoch
+		t.parts = append(t.parts, later)
+	}
 }
 
 // Demand returns the position that a read waits for, which is Never if only a new proof will do.

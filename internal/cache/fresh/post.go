@@ -8,6 +8,7 @@ import (
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/ticket"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -110,6 +111,7 @@ func (v *View) post(record *board.Record, old *View) {
 		NewRunAt: v.NewRunAt, FactsAt: v.FactsAt, ByPrimary: v.ByPrimary, Badge: v.Badge, Confirmed: v.confirmedAt(),
 		Mark: g.mark(), Current: g.Current, Held: g.progress.Held, Seen: g.progress.Seen, Runs: runs,
 	})
+	v.postTickets(record, old)
 	if old == nil || !slices.Equal(v.Tables, old.Tables) {
 		var tables []board.Table
 		for _, t := range v.Tables {
@@ -117,6 +119,18 @@ func (v *View) post(record *board.Record, old *View) {
 		}
 		record.SetTables(tables)
 	}
+}
+
+func (v *View) postTickets(record *board.Record, old *View) {
+	progress, reached := &v.Tickets.Present, v.Applied+1
+	if v.ByPrimary {
+		reached = v.Applied
+	}
+	if progress.Run != v.Lineage.Current {
+		record.SetProgress(new(ticket.Progress), nil, true)
+		return
+	}
+	record.SetProgress(progress, progress.Below(reached), old == nil || old.Tickets.Restarts != v.Tickets.Restarts)
 }
 
 // cutoffPastFilters takes every key to be in every filter. Filters are too large for the board, and last only until the next sweep.

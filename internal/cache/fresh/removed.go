@@ -23,7 +23,8 @@ type removal struct {
 }
 
 func removalOf(r protocol.Remains) removal {
-	return removal{r, &View{Shard: r.Shard, Badge: r.Badge, History: r.History, Birthplace: r.Birthplace, Quorum: r.Quorum, Lineage: lineageOf(&r)}}
+	return removal{r, &View{Shard: r.Shard, Badge: r.Badge, History: r.History, Birthplace: r.Birthplace, Quorum: r.Quorum, Lineage: lineageOf(&r),
+		Tickets: Tickets{Ended: r.EndedRuns}}}
 }
 
 // remains returns the node's account of a shard, and false if it does not know what log the shard has.
@@ -38,6 +39,9 @@ func (l *Layout) remains(id keyspace.Shard) (protocol.Remains, bool) {
 		if g.Current != 0 {
 			r.Booted = known.Booted
 		}
+	}
+	if v.hasNotes() {
+		r.EndedRuns = v.Tickets.Ended
 	}
 	if ownership != nil {
 		owned := ownership.Owned()

@@ -34,9 +34,6 @@ func openSession(r *Read) (t *session, err error) {
 	t, _ = sessions.Get().(*session)
 	t.read, t.changed, t.key = *r, false, t.key[:0]
 	t.parts, err = token.Parse(t.parts[:0], r.Token)
-	if slices.ContainsFunc(t.parts, func(p token.Part) bool { return p.IsTicket() }) {
-		return t, token.ErrFormat
-	}
 	return t, err
 }
 
@@ -107,7 +104,7 @@ func (t *session) need(l *Layout, v *View, have wal.LSN) (need wal.LSN) {
 			// Its position may never come. A lone primary answers any such demand with a proof, and is spared a new connection.
 			asks = wal.Never
 		} else {
-			asks = v.Reach(asks)
+			asks = v.Reach(v.asks(part))
 		}
 		// Any read lowers an open part, or it would stay until its own key is read.
 		if asks > max(have, need) && (part.Unread() || t.concerns(l, part)) {
@@ -123,8 +120,9 @@ func (l *Layout) knowsMovesBefore(part *token.Part, arrived clock.Instant) bool 
 	if part.Epoch > l.Epoch(part.Shard) {
 		return false
 	}
-	f, _ := l.View(part.Shard).judge(part, arrived)
-	return f == familiar || f == lost
+	written := l.View(part.Shard)
+	f, _ := written.judge(part, arrived)
+	return f == lost || (f == familiar && (!part.IsTicket() || l.knowsMovesOf(part, written)))
 }
 
 // demand returns the position that the read waits for, which is Never if only a new proof will do.
@@ -144,7 +142,7 @@ func (v *View) AwaitsDial(demand wal.LSN, arrived clock.Instant) bool {
 // settledBy reports whether a value is fresh as of the read's arrival, and so has all that any
 // session or strict read can have seen.
 func (t *session) settledBy(l *Layout, v *View, e *Evidence) bool {
-	if fresh := e.fresh >= t.read.Arrived; !fresh || !v.Solo {
+	if fresh := e.fresh >= t.read.Arrived && e.fresh >= t.provedSince(l); !fresh || !v.Solo {
 		return fresh
 	}
 	// What was proved before the node heard of this primary may be of one that the address had left.
@@ -171,7 +169,12 @@ func (t *session) settle(l *Layout, v *View, covered wal.LSN) {
 			continue
 		}
 		at := part.Position
-		if !v.History.Contains(at) {
+		if part.IsTicket() && f != foreign && !flaw.On(flaw.ProofResolves) {
+			continue // Its transaction may commit after the proof.
+		} else if part.IsTicket() {
+			f = foreign
+		}
+		if part.IsTicket() || !v.History.Contains(at) {
 			at = wal.Position{Timeline: v.History.Timeline, LSN: covered}
 		}
 		if f != familiar || part.Asks() > covered {
@@ -218,9 +221,15 @@ func (t *session) text(l *Layout, dst []byte) []byte {
 		if v != nil && v.setApart(part) {
 			t.changed = true
 		}
-		if v == nil || !v.implies(part, t.read.Arrived) || l.leftBehind(part, nil) {
-			kept = append(kept, *part)
+		behind := l.leftBehind(part, nil)
+		if v != nil && v.implies(part, t.read.Arrived) && !behind {
+			continue
 		}
+		// The commit's epoch must not hide a seizure that the ticket's shows.
+		if v != nil && !behind && v.resolve(part, t.read.Arrived) {
+			t.changed = true
+		}
+		kept = append(kept, *part)
 	}
 	return board.AppendToken(dst, kept, t.read.Token, t.changed || len(kept) != len(t.parts))
 }

@@ -58,6 +58,7 @@ type View struct {
 	Bypass    bool
 	Disputed  protocol.Disputed
 	Scouted   Scouted `json:"-"`
+	Tickets   Tickets `json:"-"`
 }
 
 // Shard holds a shard's latest View.
@@ -96,7 +97,7 @@ func (s *Shard) Heard() clock.Instant {
 // Reach returns how far an entry must be current to reflect all that showed at a position.
 // That may include a catalog change, which only a probe of a primary that found a higher position is sure to have seen.
 func (v *View) Reach(shown wal.LSN) wal.LSN {
-	if v.ByPrimary && shown != wal.Never {
+	if v.ByPrimary && shown < Unlisted {
 		return shown + 1
 	}
 	return shown

@@ -18,12 +18,13 @@ type weighing struct{ posted, needless string }
 // comes with it. So no shard is usual until the field is listed here, and every read goes the long way.
 var weighed = map[reflect.Type]weighing{
 	reflect.TypeFor[View](): {
-		"Shard Badge History Lineage NewRunAt FactsAt Cutoff Tables Ceilings Filters Applied Horizon Settled Solo ByPrimary Bypass Disputed",
+		"Shard Badge History Lineage NewRunAt FactsAt Cutoff Tables Ceilings Filters Applied Horizon Settled Solo ByPrimary Bypass Disputed Tickets",
 		"Birthplace Booted BootedAt LapsedAt Catalog Certain Quorum Scouted"},
 	reflect.TypeFor[Layout](): {
 		"Slots Shards Facts Routes references contacts seizures carriage BypassTables confinement definitions",
 		"Generation Tables otherKeys overlapping Contested Owners Doubted badges aliens removed recorded RecordedSince awaited"},
 	reflect.TypeFor[Lineage]():      {"runs history Current progress Unanimous notes tableRestored marks unverified", "start astray astrayFrom astrayOn badges recalled replaced segmentBytes Conferred"},
+	reflect.TypeFor[Tickets]():      {"Present Restarts", "Previous Ended Seen Pages Epoch"},
 	reflect.TypeFor[Progress]():     {"Held Seen", "Unquorate Durable Heritage Twin Idle NextXID Changed recalled watching"},
 	reflect.TypeFor[run]():          {"Run name shared suspected since floor unnoted disinherited", "member hearsay"},
 	reflect.TypeFor[protocol.Run](): {"History Wrote Kept UpgradedTo Changed Watched RolledBack Rollbacks Start", "Booted Held Safe Heritage Twin Idle Restored Recovery Interlude InterludeAfter NextXID Clean Interrupted"},

@@ -1,12 +1,14 @@
 package ticket
 
 import (
-	"maps"
 	"slices"
+	"time"
 
+	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
@@ -21,10 +23,31 @@ type Snapshot struct {
 	Inserted wal.LSN
 }
 
-// Ended reports whether a transaction had committed or aborted. A replica lists no running ids, so only its Xmin counts.
-func (s *Snapshot) Ended(id ID) bool {
-	listsRunning := s.Primary || flaw.On(flaw.ReplicaSnapshot)
-	return id < s.Xmin || (listsRunning && id < s.Xmax && !slices.Contains(s.Running, id))
+// Ended reports whether all of a ticket's transactions had committed or aborted.
+//
+// A snapshot with less log than the ticket's mark may be of another transaction:
+//
+//  1. Transaction 96 aborts, and flushes nothing. A snapshot shows that it has ended.
+//  2. A backend crashes. The run keeps its name, and gives id 96 to a writer.
+func (s *Snapshot) Ended(p *token.Part) bool {
+	if s == nil || s.Through < p.Mark() {
+		return false
+	} else if p.ID < s.Xmin {
+		return true
+	}
+	return s.ListsRunning() && p.ID < s.Xmax && !slices.ContainsFunc(s.Running, func(id ID) bool { return p.Oldest() <= id && id <= p.ID })
+}
+
+// ListsRunning is false for a replica's snapshot, of which only Xmin counts.
+func (s *Snapshot) ListsRunning() bool { return s.Primary || flaw.On(flaw.ReplicaSnapshot) }
+
+// follows reports whether a snapshot has more log than another, which may be nil, or as much and shows more.
+func (s *Snapshot) follows(other *Snapshot) bool {
+	if other == nil {
+		return true
+	}
+	showsMore := s.Xmax > other.Xmax || (s.Xmax == other.Xmax && len(s.Running) < len(other.Running))
+	return s.Through > other.Through || (s.Through == other.Through && showsMore)
 }
 
 // Commit is a transaction that a node's feed has applied.
@@ -35,115 +58,126 @@ type Commit struct {
 	Epoch keyspace.Epoch
 }
 
-// Progress is what one node knows of the transactions of one shard, under one run of its primary. A node starts a new
-// one for each run, since the ids that it knew may be given out again.
-//
-// Its methods take only parts of that run, and those whose verdict is Kept.
-type Progress struct {
-	run Run
-	// The node's rows have every commit up to applied, at which the shard has this epoch.
-	applied wal.LSN
-	epoch   keyspace.Epoch
-	// settled is how far the staleness bound implies the log.
-	settled wal.LSN
-	// settledSnapshot is the primary's last that has settled, and settledBelow the highest Xmin of any member's.
-	settledSnapshot Snapshot
-	settledBelow    ID
-	// snapshots, oldest first, and commits have those that have not settled.
-	snapshots []Snapshot
-	commits   map[origin.XID]Commit
-}
-
-// maxSnapshots bounds the memory and the search while nothing settles. A snapshot that is left out only delays a part.
-const maxSnapshots = 256
-
-// NewProgress starts to follow a run.
-func NewProgress(run Run) *Progress { return &Progress{run: run, commits: map[origin.XID]Commit{}} }
-
-// Saw takes a snapshot of the run's primary, or of a replica that has only that primary's log.
-func (g *Progress) Saw(s Snapshot) {
-	if len(g.snapshots) == maxSnapshots {
-		g.snapshots = slices.Delete(g.snapshots, maxSnapshots/2, maxSnapshots/2+1)
-	}
-	g.snapshots = append(g.snapshots, s)
-}
-
-// Apply says that the node's rows now have the log up to a position, at which the shard has an epoch.
-// It lists the commits since the last call, though it may leave out any.
-func (g *Progress) Apply(through wal.LSN, epoch keyspace.Epoch, commits []Commit) {
-	g.applied, g.epoch = through, epoch
-	for _, c := range commits {
-		g.commits[c.ID] = c
-	}
-}
-
-// Settle says that every read now reflects the log up to a position, with or without a token.
-func (g *Progress) Settle(through wal.LSN) {
-	g.settled = max(g.settled, through)
-	maps.DeleteFunc(g.commits, func(_ origin.XID, c Commit) bool { return c.End <= through })
-	g.snapshots = slices.DeleteFunc(g.snapshots, func(s Snapshot) bool {
-		if s.Through > through {
-			return false
-		}
-		// A replica's snapshot can be later than the primary's and yet show less.
-		if s.Primary {
-			g.settledSnapshot = s
-		}
-		g.settledBelow = max(g.settledBelow, s.Xmin)
-		return true
-	})
-}
-
-// Meets reports whether the node's rows reflect a part. If not, a new proof answers it too: see ProofSince.
-func (g *Progress) Meets(p *Part) bool { return g.endedBy(p, g.applied) }
-
-// endedBy reports whether the log up to a position has all that a part stands for.
-func (g *Progress) endedBy(p *Part, position wal.LSN) bool {
-	// A prepared transaction whose commit is lost can be committed again, at another position.
-	if p.Kind == Committed && (p.Run == g.run || flaw.On(flaw.OldEnd)) {
-		return p.End <= position
-	}
-	if c, listed := g.commits[origin.XID(p.ID)]; listed {
-		return c.End <= position
-	}
-	// A transaction that aborts flushes nothing, and its part may have replaced others that end just before its mark.
-	if p.Mark > position {
+// Resolve adds the commit's end to a pending ticket, if that can be the commit's. The mark and the id stay, since the run's reach may never get to the end.
+func (c Commit) Resolve(p *token.Part) bool {
+	if p.Kind != token.Pending || c.ID != origin.XID(p.ID) || c.End <= p.Mark() {
 		return false
 	}
-	if hasSettled := p.ID < g.settledBelow || g.settledSnapshot.Ended(p.ID); hasSettled {
-		return g.settled <= position
+	p.Kind, p.End, p.Epoch = token.Committed, c.End, c.Epoch
+	if flaw.On(flaw.PlainPosition) {
+		p.Position.LSN = p.End - 1
 	}
-	return slices.ContainsFunc(g.snapshots, func(s Snapshot) bool { return s.Through <= position && s.Ended(p.ID) })
+	return true
 }
 
-// KnowsMoves reports whether the node has heard of every bucket that a part's transaction can have written to.
-// Until then, a read of a key that the node believes to be on another shard needs a newer proof of the part's shard.
+// Slots is the size of the table in which the board has the last commits. Only the last commit of each slot counts as listed.
+const Slots = 1024
+
+// Slot returns a transaction's place in that table.
+func Slot(id origin.XID) int { return int(id % Slots) }
+
+const (
+	// spacing is the least time between the snapshots that are kept until they settle.
+	spacing = 25 * time.Millisecond
+	// maxSnapshots bounds those while nothing settles. A snapshot that is left out only delays a ticket.
+	maxSnapshots = 256
+)
+
+// Progress is what one node knows of where the transactions of one run of a primary ended. A node starts a new
+// one for each run, since the ids that it knew may be given out again.
 //
-// The epoch of a pending part does not tell, since a take can come between the ticket and a write.
-func (g *Progress) KnowsMoves(p *Part) bool {
-	epochIsFinal := p.Kind == Committed || flaw.On(flaw.PendingEpoch)
-	return g.Meets(p) || (epochIsFinal && p.Run == g.run && p.Epoch <= g.epoch)
+// A copy is not affected by later changes to the original, so it can be published.
+type Progress struct {
+	Run token.Incarnation
+	// Commits are the last that the feed has listed, in the order of their ends. They all have one epoch.
+	Commits []Commit
+	// Inserted is the highest of any snapshot.
+	Inserted wal.LSN
+	// Settled is the last snapshot whose log the staleness bound implies. The later ones are in spaced, and the very last is latest.
+	Settled  *Snapshot
+	spaced   []*Snapshot
+	spacedAt clock.Instant
+	latest   *Snapshot
 }
 
-// Next returns what a session goes on with after an answer, or false if the part leaves its token.
-//
-// The answer may have come from a newer proof. That changes nothing here, since the transaction may commit after it.
-func (g *Progress) Next(p Part) (_ Part, stays bool) {
-	if g.endedBy(&p, g.settled) {
-		return Part{}, false
-	} else if p.Kind == Committed || p.Run != g.run {
-		return p, true
+// Saw takes a snapshot of the run's primary. They may come again, or out of order.
+func (g *Progress) Saw(now clock.Instant, s *Snapshot) {
+	g.Inserted = max(g.Inserted, s.Inserted)
+	if s.follows(g.latest) {
+		g.latest = s
 	}
-	c, listed := g.commits[origin.XID(p.ID)]
-	if !listed && flaw.On(flaw.ProofResolves) {
-		c, listed = Commit{End: g.applied, Epoch: g.epoch}, true
+	last := g.Settled
+	if len(g.spaced) > 0 {
+		last = g.spaced[len(g.spaced)-1]
 	}
-	if listed && c.End > p.Mark {
-		// The mark and the id stay, since the run's reach may never get to the commit.
-		p.Kind, p.End, p.Epoch = Committed, c.End, c.Epoch
-		if flaw.On(flaw.PlainPosition) {
-			p.Mark = p.End - 1
+	if g.latest != last && now.Sub(g.spacedAt) >= spacing && len(g.spaced) < maxSnapshots {
+		g.spaced, g.spacedAt = append(g.spaced, g.latest), now
+	}
+}
+
+// List takes a commit that the feed has applied, which ends after those before it.
+func (g *Progress) List(c Commit) {
+	if n := len(g.Commits); n > 0 && g.Commits[n-1].Epoch != c.Epoch {
+		g.Commits = nil
+	} else if n >= Slots {
+		g.Commits = append(make([]Commit, 0, Slots), g.Commits[n-Slots/2:]...)
+	}
+	g.Commits = append(g.Commits, c)
+}
+
+// Settle says that every read now reflects the log up to a position, with or without a token. It must also follow Saw.
+func (g *Progress) Settle(through wal.LSN) {
+	for len(g.spaced) > 0 && g.spaced[0].Through <= through {
+		g.Settled, g.spaced = g.spaced[0], g.spaced[1:]
+	}
+	if g.latest != nil && g.latest.Through <= through {
+		g.Settled = g.latest
+	}
+}
+
+// Below returns the last snapshot whose Through lies below a position, or nil.
+func (g *Progress) Below(position wal.LSN) *Snapshot {
+	if g.latest != nil && g.latest.Through < position {
+		return g.latest
+	}
+	for _, s := range slices.Backward(g.spaced) {
+		if s.Through < position {
+			return s
 		}
 	}
-	return p, true
+	return nil
+}
+
+// Resolve adds its commit's end to a pending ticket of the run, if the feed has listed that. It reports whether it did.
+func (g *Progress) Resolve(p *token.Part) bool {
+	if p.Kind != token.Pending || p.Incarnation != g.Run {
+		return false
+	}
+	for i := len(g.Commits) - 1; i >= 0 && g.Commits[i].End > p.Mark(); i-- {
+		if Slot(g.Commits[i].ID) == Slot(origin.XID(p.ID)) {
+			return g.Commits[i].Resolve(p)
+		}
+	}
+	return false
+}
+
+// End returns a position up to which the run's log has all that a ticket stands for, or Never if none is known yet.
+// The ticket is of this run, or of an earlier one and Kept.
+func (g *Progress) End(p *token.Part) wal.LSN {
+	// A prepared transaction whose commit is lost can be committed again, at another position.
+	if p.Kind == token.Committed && (p.Incarnation == g.Run || flaw.On(flaw.OldEnd)) {
+		return p.End
+	}
+	if g.Settled.Ended(p) {
+		return g.Settled.Through
+	}
+	if resolved := *p; g.Resolve(&resolved) {
+		return resolved.End
+	}
+	if i := slices.IndexFunc(g.spaced, func(s *Snapshot) bool { return s.Ended(p) }); i >= 0 {
+		return g.spaced[i].Through
+	} else if g.latest.Ended(p) {
+		return g.latest.Through
+	}
+	return wal.Never
 }

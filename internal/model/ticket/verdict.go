@@ -1,8 +1,12 @@
 package ticket
 
 import (
+	"slices"
+
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 type (
@@ -37,10 +41,10 @@ func (v Verdict) String() string { return [...]string{"lost", "unfinished", "nee
 // one run of the primary, and the page may be nil.
 //
 // A part that is lost may have replaced others whose commits survive. So the session must go on with the primary's present position in its place.
-func Judge(p *Part, notes []Note, page *Page) Verdict {
+func Judge(p *token.Part, notes []Note, page *Page) Verdict {
 	hasMark, done := flaw.On(flaw.StatusAlone), false
 	for _, n := range notes {
-		if n.Run == p.Run && n.Floor < p.Mark && p.Mark <= n.Reach {
+		if hasItsMark(n, p) {
 			hasMark, done = true, done || p.ID < n.Done
 		}
 	}
@@ -49,6 +53,8 @@ func Judge(p *Part, notes []Note, page *Page) Verdict {
 		return Lost // The id may since have gone to another transaction.
 	case flaw.On(flaw.ReachAlone), done && !flaw.On(flaw.NoDone):
 		return Kept
+	case p.Kind == token.Many:
+		return Lost // A page does not tell the ids that it stands for from others between them, which may have aborted.
 	case !page.Has(p.ID):
 		return NeedsPage
 	case page.HasCommitted(p.ID):
@@ -59,6 +65,16 @@ func Judge(p *Part, notes []Note, page *Page) Verdict {
 		return Kept
 	}
 	return Unfinished
+}
+
+func hasItsMark(n Note, p *token.Part) bool {
+	return n.Run == runOf(p) && n.Floor < p.Mark() && p.Mark() <= n.Reach
+}
+
+// Reaches reports whether the database has a ticket's own run's log up to an end that Progress.End gave during that run.
+// The ticket is then Kept, with no need of a page. That holds for all but the run's last few.
+func Reaches(p *token.Part, notes []Note, end wal.LSN) bool {
+	return slices.ContainsFunc(notes, func(n Note) bool { return hasItsMark(n, p) && end <= n.Reach })
 }
 
 // ProofSince returns how new a proof must be to answer a read whose part is Kept and not yet met. pageRead is when

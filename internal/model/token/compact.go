@@ -42,7 +42,7 @@ func compactPositions(parts []Part) []Part {
 		}
 		return bytes.Compare(a.Key, b.Key)
 	})
-	if parts = dropCovered(foldEpochs(parts)); surelyShort(parts) {
+	if parts = dropCovered(foldEpochs(parts)); surelyShort(parts, maxNumbersBytes) {
 		return parts
 	}
 	for excess := length(parts) - CompactBytes; excess > 0; {
@@ -206,8 +206,8 @@ func longestLog(parts []Part) (most int) {
 const maxNumbersBytes = len("f1.65535.18446744073709551615.4294967295.ffffffffffffffff.,")
 
 // surelyShort spares most tokens from being written twice, once to learn their length.
-func surelyShort(parts []Part) bool {
-	most := len(parts) * maxNumbersBytes
+func surelyShort(parts []Part, numbersBytes int) bool {
+	most := len(parts) * numbersBytes
 	for i := range parts {
 		most += len(parts[i].Key)
 	}

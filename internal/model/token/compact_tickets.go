@@ -19,7 +19,7 @@ func compactTickets(parts []Part) []Part {
 		return parts
 	}
 	parts = dropCoveredTickets(parts)
-	if len(parts) < 2 || length(parts) <= CompactBytes {
+	if len(parts) < 2 || surelyShort(parts, maxTicketBytes) || length(parts) <= CompactBytes {
 		return parts
 	}
 	for i := range parts {
