@@ -9,6 +9,7 @@ import (
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/ticket"
+	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -63,7 +64,7 @@ func TestAReportSaysWhatItsKeeperKnowsOfTickets(t *testing.T) {
 	if first.Tickets != protocol.TicketsSupplied || first.EndedRuns.Stamp() != first.TicketStamp || len(first.EndedRuns.Notes) != 1 {
 		t.Fatalf("%+v", first.TicketState)
 	}
-	if got := first.Snapshot; got.Xmax != 1<<32+5 || got.Ended(1<<32+4) || !got.Ended(1<<32+3) || got.Ended(1<<32-1) || got.Through != 108 {
+	if got := first.Snapshot; got.Xmax != 1<<32+5 || got.Ended(&token.Part{ID: 1<<32 + 4}) || !got.Ended(&token.Part{ID: 1<<32 + 3}) || got.Ended(&token.Part{ID: 1<<32 - 1}) || got.Through != 108 {
 		t.Errorf("the snapshot is %+v", got)
 	}
 	if next := s.ask(protocol.Poll{TicketStamp: first.TicketStamp}); next.EndedRuns != nil || next.TicketStamp != first.TicketStamp {

@@ -30,6 +30,8 @@ type client struct {
 	last *pgmodel.Key
 	// step numbers its steps, so that it can tell a reply that it has given up on.
 	step int
+	// reading counts its reads that are under way, and alarms those that were told of a loss.
+	reading, alarms int
 }
 
 func (c *client) think() {
@@ -130,6 +132,9 @@ func (c *client) write(s step, key *pgmodel.Key) {
 	if other := virtual.Pick(w.Loop, w.store.Keys...); other != key && w.store.Owner(other) == shard && w.Chance(0.3) {
 		keys = append(keys, other)
 	}
+	if share := w.setup.Tickets.Share; share > 0 && w.Chance(share) && c.writeWithTicket(s, m, keys) {
+		return
+	}
 	if !m.Write(keys, func(receipt pgmodel.Receipt) {
 		w.counts.Writes++
 		w.After(w.hop(), func() {
@@ -181,9 +186,10 @@ func (c *client) read(s step, mode cache.Mode, keys ...*pgmodel.Key) {
 		sent, session = c.tokens.Begin(), &c.session
 	}
 	for _, key := range keys {
+		c.reading++
 		q := &request{Read: check.Read{Key: key, Session: session}, mode: mode, token: []byte(sent.Text), unlucky: c.unlucky}
 		q.answered = func(answer cache.Answer) {
-			if !s.wanted() {
+			if c.reading--; !s.wanted() {
 				q.Abandoned = true
 			}
 			w.judge(q, answer)
@@ -193,6 +199,7 @@ func (c *client) read(s step, mode cache.Mode, keys ...*pgmodel.Key) {
 				c.tokens.Advance(sent, answer.Token)
 				c.session.Answered(w.Now())
 			case answer.Status == cache.Lost:
+				c.alarms++
 				c.tokens.Forget(sent, answer.Token)
 				c.session.Answered(w.Now())
 			}
@@ -291,7 +298,8 @@ func (w *World) judge(q *request, answer cache.Answer) {
 		w.logf("%s", describeAnswer(q, answer))
 	}
 	if len(q.token) > 0 {
-		q.Evidence = tokens{sent: q.token, returned: answer.Token, began: q.Began}
+		evidence := tokens{sent: q.token, returned: answer.Token, began: q.Began, transactions: w.transactions}
+		q.Evidence, q.Forfeits = evidence, answer.Status == cache.Lost && evidence.forfeit()
 	}
 	switch answer.Status {
 	case cache.Found, cache.Absent, cache.Invalid:
@@ -307,6 +315,7 @@ func (w *World) judge(q *request, answer cache.Answer) {
 		w.counts.Refused++
 		return
 	}
+	w.judgeToken(q, answer)
 	if q.hit {
 		w.counts.Hits++
 	} else {

@@ -16,6 +16,7 @@ import (
 type tokens struct {
 	sent, returned []byte
 	began          virtual.Time
+	transactions   map[transactionName]*transaction
 }
 
 func (t tokens) Carries(v *pgmodel.Version) bool {
@@ -23,16 +24,19 @@ func (t tokens) Carries(v *pgmodel.Version) bool {
 	key, _ := token.EncodeKey(nil, []byte(v.Key.Name))
 	return slices.ContainsFunc(parts, func(p token.Part) bool {
 		sameLog := p.Shard == v.Record.Shard.Number && p.Incarnation == v.Record.Run && p.Position.Timeline == v.Record.Position().Timeline
-		return sameLog && p.Position.LSN >= v.Record.End && (len(p.Key) == 0 || bytes.Equal(p.Key, key))
+		ownTicket := p.IsTicket() && t.transactions[nameOf(&p)].committed(v.Record)
+		return sameLog && (p.Position.LSN >= v.Record.End || ownTicket) && (len(p.Key) == 0 || bytes.Equal(p.Key, key))
 	})
 }
 
 func (t tokens) Fits(shard *pgmodel.Shard, doubt check.Doubt) bool {
 	return slices.ContainsFunc(t.accusing(shard), func(p token.Part) bool {
-		switch doubt {
-		case check.Twins:
+		switch {
+		case p.IsTicket() && doubt < check.Failover:
+			return false
+		case doubt == check.Twins:
 			return slices.Contains(shard.Twinned(), p.Position.Timeline)
-		case check.Unwatched:
+		case doubt == check.Unwatched:
 			// A node names a reader's position after the last run that it knew, and may have missed the next.
 			misnamed := !p.Exact && shard.HadObscureRun()
 			return p.Incarnation != 0 && (misnamed || !shard.Vouches(p.Incarnation, p.Position.LSN))
@@ -42,12 +46,31 @@ func (t tokens) Fits(shard *pgmodel.Shard, doubt check.Doubt) bool {
 	})
 }
 
-// accusing returns the shard's parts that the answer does not give back, less those whose record the shard has had throughout the read.
+// accusing returns the shard's parts that the answer does not give back, less those whose record, or whose ticket's commit, the shard has had throughout the read.
 func (t tokens) accusing(shard *pgmodel.Shard) []token.Part {
+	return slices.DeleteFunc(t.withheld(), func(p token.Part) bool {
+		if p.IsTicket() {
+			return p.Shard != shard.Number || (t.transactions[nameOf(&p)].keptSince(t.began) && !shard.WasRolledBack())
+		}
+		return p.Shard != shard.Number || (p.Recorded() && shard.Remembers(p.Incarnation, p.Position.LSN-1, t.began))
+	})
+}
+
+// withheld returns the parts that the answer does not give back.
+func (t tokens) withheld() []token.Part {
 	sent, _ := token.Parse(nil, t.sent)
 	returned, _ := token.Parse(nil, t.returned)
 	return slices.DeleteFunc(sent, func(p token.Part) bool {
-		givenBack := slices.ContainsFunc(returned, func(kept token.Part) bool { return reflect.DeepEqual(kept, p) })
-		return p.Shard != shard.Number || givenBack || (p.Recorded() && shard.Remembers(p.Incarnation, p.Position.LSN-1, t.began))
+		return slices.ContainsFunc(returned, func(kept token.Part) bool {
+			return reflect.DeepEqual(kept, p) || (p.IsTicket() && kept.IsTicket() && nameOf(&kept) == nameOf(&p) && bytes.Equal(kept.Key, p.Key))
+		})
+	})
+}
+
+// forfeit reports whether an alarm takes back a ticket that is promised no exact verdict: one that names many
+// transactions, or was sent before its commit was acknowledged.
+func (t tokens) forfeit() bool {
+	return slices.ContainsFunc(t.withheld(), func(p token.Part) bool {
+		return p.Kind == token.Many || (p.IsTicket() && !t.transactions[nameOf(&p)].acknowledgedBy(t.began))
 	})
 }

@@ -40,6 +40,7 @@ func (w *World) checkRecovery() {
 		}
 		return ""
 	})
+	w.await(recoveryTime, w.shedTickets)
 	w.await(recoveryTime, w.leftOver)
 }
 

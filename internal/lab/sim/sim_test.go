@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,10 +18,11 @@ import (
 )
 
 var (
-	largeFlag = flag.Bool("large", false, "also run 640 shards and 200 nodes")
-	seedFlag  = flag.Uint64("seed", 0, "replay this one seed, and print its story")
-	firstFlag = flag.Uint64("first", 1, "the first seed")
-	seedsFlag = flag.Uint64("seeds", 0, "how many seeds each scenario gets, instead of its usual number")
+	largeFlag   = flag.Bool("large", false, "also run 640 shards and 200 nodes")
+	seedFlag    = flag.Uint64("seed", 0, "replay this one seed, and print its story")
+	firstFlag   = flag.Uint64("first", 1, "the first seed")
+	seedsFlag   = flag.Uint64("seeds", 0, "how many seeds each scenario gets, instead of its usual number")
+	ticketsFlag = flag.String("tickets", "", "only: run just the seeds in which clients take tickets; none: just the others")
 )
 
 func TestMain(m *testing.M) {
@@ -93,14 +95,25 @@ func (r *Result) add(other Result) {
 	r.Writes, r.Faults, r.UsualHits = r.Writes+other.Writes, r.Faults+other.Faults, r.UsualHits+other.UsualHits
 	r.LookupHits, r.TooLong = r.LookupHits+other.LookupHits, r.TooLong+other.TooLong
 	r.Loaded += other.Loaded
+	r.Ticketed, r.TicketHits = r.Ticketed+other.Ticketed, r.TicketHits+other.TicketHits
 	r.Needless.Add(other.Needless)
 	r.Events, r.Elapsed = r.Events+other.Events, r.Elapsed+other.Elapsed
 }
 
-// keepsPromises runs a scenario's seeds, or those that the flags ask for.
+// keepsPromises runs a scenario's seeds, or those that the flags ask for, and a quarter as many with tickets.
 func keepsPromises(t *testing.T, s Scenario, seeds uint64, open ...openSeed) {
 	t.Helper()
 	budget := budgetOf(t.Name())
+	if *ticketsFlag != "only" {
+		keepsPromisesWithin(t, budget, s, seeds, open...)
+	}
+	if *ticketsFlag != "none" && (*seedFlag == 0 || *ticketsFlag == "only") {
+		keepsPromisesWithin(t, budget, s.WithTickets(), (seeds+3)/4)
+	}
+}
+
+func keepsPromisesWithin(t *testing.T, budget check.Alarms, s Scenario, seeds uint64, open ...openSeed) {
+	t.Helper()
 	if *seedFlag != 0 {
 		if violation := s.tolerating(leastDoubt(budget)).Run(*seedFlag, os.Stdout).Violation; violation != nil {
 			t.Fatal(violation)
@@ -124,7 +137,7 @@ func keepsPromises(t *testing.T, s Scenario, seeds uint64, open ...openSeed) {
 			t.Run(fmt.Sprint(f.seed), func(t *testing.T) { knownbug.Expect(t, open[i].id, f.Violation) })
 			continue
 		}
-		t.Errorf("%v\nreplay: go test ./internal/lab/sim -run '^%s$' -seed %d", f.Violation, t.Name(), f.seed)
+		t.Errorf("%v\nreplay: go test ./internal/lab/sim -run '^%s$' -seed %d%s", f.Violation, t.Name(), f.seed, s.replayFlags())
 	}
 	t.Logf("%d seeds, %v simulated in %d events: %+v", seeds, total.Elapsed, total.Events, total.Counts)
 	reportAlarms(t, seeds, total)
@@ -134,6 +147,13 @@ func keepsPromises(t *testing.T, s Scenario, seeds uint64, open ...openSeed) {
 	if total.UsualHits == 0 || total.Hits == 0 || total.Waited == 0 || total.Writes == 0 {
 		t.Error("the scenario exercises too little")
 	}
+}
+
+func (s Scenario) replayFlags() string {
+	if strings.HasSuffix(s.Name, withTickets) {
+		return " -tickets only"
+	}
+	return ""
 }
 
 func TestRandomFaults(t *testing.T) {

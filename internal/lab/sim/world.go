@@ -52,6 +52,7 @@ type Setup struct {
 	WholeShards bool
 	// Unnamed gives writers tokens that name no incarnation.
 	Unnamed bool
+	Tickets Tickets
 	// NoScouts has the members refuse physical replication.
 	NoScouts bool
 	// SteadyScouts are prompt, sum up no backlog, and never fail by themselves. SurveyDelay is added to a survey that starts with the cluster.
@@ -101,6 +102,8 @@ type Counts struct {
 	LookupHits, TooLong int
 	// Loaded counts the saved rows that nodes have taken.
 	Loaded int
+	// Ticketed is among Writes. TicketHits counts the hits of reads that brought a ticket.
+	Ticketed, TicketHits int
 }
 
 // World is one cluster, its store and its clients.
@@ -148,6 +151,9 @@ type World struct {
 	// unlucky holds when each key was last asked for by an unlucky read.
 	unlucky map[string]time.Duration
 
+	// transactions has those that took a ticket.
+	transactions map[transactionName]*transaction
+
 	counts Counts
 	trace  io.Writer
 	// membersDiffer says that a replica may be stuck with a lost log, which a spot check rightly reports.
@@ -156,7 +162,8 @@ type World struct {
 
 // Run plays one seed of the scenario. It tells the story to trace, unless that is nil.
 func (s Scenario) Run(seed uint64, trace io.Writer) Result {
-	w := &World{unlucky: map[string]time.Duration{}, Loop: virtual.NewLoop(seed), longest: 4 * time.Second, trace: trace}
+	w := &World{unlucky: map[string]time.Duration{}, transactions: map[transactionName]*transaction{},
+		Loop: virtual.NewLoop(seed), longest: 4 * time.Second, trace: trace}
 	w.build(s.Setup(w.Loop))
 	w.pass(startUp)
 	s.Play(w)
@@ -173,6 +180,7 @@ func (w *World) build(setup Setup) {
 		w.spec.Tables = append(w.spec.Tables, config.Table{Name: table.Name})
 	}
 	for _, shard := range w.store.Shards {
+		shard.SlowWriters = setup.Tickets.SlowWriters
 		spec := shard.Spec(setup.OriginLimit)
 		for i := range spec.Members {
 			spec.Members[i].Zone = setup.zone(setup.FirstZone + i)

@@ -9,6 +9,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/ticket"
+	"github.com/freshet/freshet/internal/model/token"
 )
 
 // firstOfTwo returns a shard that is to own buckets 0 and 2 of four.
@@ -24,13 +25,13 @@ func TestAPrimaryTellsAllThatItTakesToMeetAndJudgeTickets(t *testing.T) {
 	shard.SetUp(shardtest.Trips)
 	m := shard.Primary()
 	conn := pgtest.Connect(t, m.DSN)
-	take := func(sql string) *ticket.Part {
+	take := func(sql string) *token.Part {
 		t.Helper()
 		var text string
 		shardtest.Must(t, conn.QueryRow(t.Context(), sql+" RETURNING freshet.ticket()").Scan(&text))
-		part, err := ticket.Parse(text)
+		parts, err := token.Parse(nil, []byte(text))
 		shardtest.Must(t, err)
-		return &part
+		return &parts[0]
 	}
 	committed := take("INSERT INTO trips VALUES (4)")
 	_, err := conn.Exec(t.Context(), "BEGIN")
@@ -42,7 +43,7 @@ func TestAPrimaryTellsAllThatItTakesToMeetAndJudgeTickets(t *testing.T) {
 	for range 5 { // The later ones only glance.
 		s := p.take(none)
 		snapshot := ticket.SnapshotOf(s.Snapshot, s.FlushedAfter, s.After)
-		if !snapshot.Ended(committed.ID) || snapshot.Ended(unfinished.ID) || snapshot.Through < unfinished.Mark || s.Tickets == nil || len(s.Tickets.Notes) > 0 {
+		if !snapshot.Ended(committed) || snapshot.Ended(unfinished) || snapshot.Through < unfinished.Mark() || s.Tickets == nil || len(s.Tickets.Notes) > 0 {
 			t.Fatalf("the snapshot is %+v, and the tickets %+v", snapshot, s.Tickets)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/ticket"
+	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
@@ -86,7 +87,7 @@ func TestTicketsOutliveABackendsCrash(t *testing.T) {
 	})
 	after := s.write()
 	s.crash()
-	if s.expectVerdict(ticket.Kept, before, after); before.Run != after.Run {
+	if s.expectVerdict(ticket.Kept, before, after); before.Incarnation != after.Incarnation {
 		t.Error("the runs differ")
 	}
 }
@@ -119,7 +120,7 @@ func TestATicketInASavepointThatHasNotWrittenKeepsItsIDFromReuse(t *testing.T) {
 	early := s.play(conn, "BEGIN; SELECT pg_current_xact_id(); SAVEPOINT s; SELECT freshet.ticket()")
 	s.exec("SELECT pg_switch_wal()") // It flushes, and takes no id.
 	replica := s.Members[1]
-	shardtest.AwaitSQL(t, replica, fmt.Sprintf("SELECT pg_last_wal_replay_lsn() - '0/0' > %d + 1000", early.Mark))
+	shardtest.AwaitSQL(t, replica, fmt.Sprintf("SELECT pg_last_wal_replay_lsn() - '0/0' > %d + 1000", early.Mark()))
 	shardtest.Must(t, replica.Stop(t.Context()))
 	run(t, conn, fmt.Sprintf("INSERT INTO trips VALUES (%d); COMMIT", early.row))
 	s.Primary().Kill()
@@ -205,8 +206,9 @@ func TestOnlyAPrimarysSnapshotListsAnOpenTransaction(t *testing.T) {
 	shardtest.Must(t, s.CatchUp(t.Context()))
 	for _, m := range s.Members {
 		snapshot := pgtest.Value[ticket.Snapshot](t, m, `SELECT json_build_object('Xmin', pg_snapshot_xmin(s)::text::bigint, 'Xmax', pg_snapshot_xmax(s)::text::bigint,
-			'Running', ARRAY(SELECT pg_snapshot_xip(s)::text::bigint), 'Primary', NOT pg_is_in_recovery()) FROM pg_current_snapshot() s`)
-		if !snapshot.Ended(ended.ID) || snapshot.Ended(open.ID) || (len(snapshot.Running) > 0) != snapshot.Primary {
+			'Running', ARRAY(SELECT pg_snapshot_xip(s)::text::bigint), 'Primary', NOT pg_is_in_recovery(),
+			'Through', (CASE WHEN pg_is_in_recovery() THEN pg_last_wal_receive_lsn() ELSE pg_current_wal_flush_lsn() END - '0/0')::bigint) FROM pg_current_snapshot() s`)
+		if !snapshot.Ended(&ended.Part) || snapshot.Ended(&open.Part) || (len(snapshot.Running) > 0) != snapshot.Primary {
 			t.Errorf("%d has ended and %d has not, and %s has %+v", ended.ID, open.ID, m.Name, snapshot)
 		}
 	}
@@ -282,7 +284,7 @@ func TestResettingTheLogAfterACrashLosesItsTickets(t *testing.T) {
 	shardtest.Must(t, s.Primary().ResetLog(t.Context()))
 	s.startAdmitted()
 	// The note's page can reach the disk without the row's.
-	s.exec(fmt.Sprintf("SELECT setval(freshet.note_field(freshet.notes_made(), 'reach'), %d)", lost.Mark))
+	s.exec(fmt.Sprintf("SELECT setval(freshet.note_field(freshet.notes_made(), 'reach'), %d)", lost.Mark()))
 	s.useIDs(100)
 	s.expectReused(lost)
 	s.expectVerdict(ticket.Lost, lost)
@@ -330,7 +332,7 @@ func (s *ticketing) writeBusily(sessions, each int) []written {
 					return tx.QueryRow(s.t.Context(), "INSERT INTO trips VALUES ($1) RETURNING freshet.ticket()", writes[i].row).Scan(&text)
 				})
 				if err == nil {
-					writes[i].Part, err = ticket.Parse(text)
+					writes[i].Part = parseTicket(s.t, text)
 				}
 				if err != nil {
 					s.t.Error(err)
@@ -364,7 +366,7 @@ func TestARecoveryToAnyPlaceInABusyLogLosesNoTicketSilently(t *testing.T) {
 	shardtest.Must(t, exec.Command("cp", "-a", filepath.Join(s.Primary().DataDir, "pg_wal"), archive).Run())
 	var verdicts, lost, needless int
 	for range 5 {
-		target := writes[rand.IntN(len(writes))].Mark + wal.LSN(rand.IntN(200))
+		target := writes[rand.IntN(len(writes))].Mark() + wal.LSN(rand.IntN(200))
 		s.recoverTo(putBack, archive, target)
 		s.useIDs(3 * len(writes))
 		rows, judge := pgtest.Value[map[int]bool](t, s.Primary(), "SELECT json_object_agg(id, true) FROM trips"), judgeTickets(t, s.Primary())
@@ -372,7 +374,7 @@ func TestARecoveryToAnyPlaceInABusyLogLosesNoTicketSilently(t *testing.T) {
 			kept := judge(&w.Part) == ticket.Kept
 			switch verdicts++; {
 			case kept && !rows[w.row]:
-				t.Errorf("after a recovery to %v, %s is kept without its row", target, w.Append(nil))
+				t.Errorf("after a recovery to %v, %s is kept without its row", target, token.Append(nil, []token.Part{w.Part}))
 			case !rows[w.row]:
 				lost++
 			case !kept:

@@ -2,6 +2,7 @@ package setup_test
 
 import (
 	"fmt"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/ticket"
 	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres/setup"
 )
 
@@ -57,7 +59,7 @@ func (s *ticketing) connect() *pgx.Conn {
 // written is a ticket, and the row of its own that says what its verdict must be.
 type written struct {
 	row int
-	ticket.Part
+	token.Part
 }
 
 func (s *ticketing) newRow() int {
@@ -90,23 +92,23 @@ func (s *ticketing) write() written {
 	return s.play(conn, insertWithTicket)
 }
 
-func parseTicket(t testing.TB, text string) ticket.Part {
+func parseTicket(t testing.TB, text string) token.Part {
 	t.Helper()
-	part, err := ticket.Parse(text)
-	if err != nil {
+	parts, err := token.Parse(nil, []byte(text))
+	if err != nil || len(parts) != 1 || !parts[0].IsTicket() {
 		t.Fatalf("%q: %v", text, err)
 	}
-	return part
+	return parts[0]
 }
 
 // judgeTickets returns a function that judges as a node would, with the nodes' role.
-func judgeTickets(t testing.TB, m *pgshard.Member) func(*ticket.Part) ticket.Verdict {
+func judgeTickets(t testing.TB, m *pgshard.Member) func(*token.Part) ticket.Verdict {
 	t.Helper()
 	conn := pgtest.Connect(t, m.TierURL)
 	var notes []ticket.Note
 	shardtest.Must(t, conn.QueryRow(t.Context(), "SELECT freshet.ticket_notes()").Scan(&notes))
 	var page *ticket.Page
-	return func(part *ticket.Part) ticket.Verdict {
+	return func(part *token.Part) ticket.Verdict {
 		if ticket.Judge(part, notes, page) == ticket.NeedsPage {
 			shardtest.Must(t, conn.QueryRow(t.Context(), "SELECT freshet.ticket_page($1)", part.ID.Page()).Scan(&page))
 		}
@@ -121,7 +123,7 @@ func (s *ticketing) expectVerdict(want ticket.Verdict, writes ...written) {
 	for _, w := range writes {
 		there := pgtest.Value[bool](s.t, s.Primary(), "SELECT EXISTS (SELECT FROM trips WHERE id = $1)", w.row)
 		if got := judge(&w.Part); got != want || there != (want == ticket.Kept) {
-			s.t.Errorf("%s is %v, and its row is there: %t; want %v", w.Append(nil), got, there, want)
+			s.t.Errorf("%s is %v, and its row is there: %t; want %v", token.Append(nil, []token.Part{w.Part}), got, there, want)
 		}
 	}
 }
@@ -136,11 +138,11 @@ func TestATicketNamesItsShardItsRunAndItsTransaction(t *testing.T) {
 	id, after := ask[ticket.ID](t, conn, "SELECT pg_current_xact_id()::text::bigint"), ask[uint64](t, conn, "SELECT (pg_current_wal_insert_lsn() - '0/0')::bigint")
 	run(t, conn, "COMMIT")
 	old := parse(t, ask[string](t, conn, fmt.Sprintf("SELECT freshet.token('trips:%d')", got.row)))[0]
-	want := ticket.Part{
-		Kind: ticket.Pending, Badge: old.Badge, Database: old.Database, Epoch: old.Epoch, Timeline: 1, Mark: got.Mark, ID: id, Key: string(old.Key),
-		Run: ticket.RunOf(pgtest.Value[origin.ServerTime](t, s.Primary(), "SELECT freshet.booted()")),
+	want := token.Part{
+		Kind: token.Pending, Badge: old.Badge, Database: old.Database, Epoch: old.Epoch, Position: wal.Position{Timeline: 1, LSN: got.Mark()}, ID: id, Key: old.Key,
+		Incarnation: token.IncarnationOf(pgtest.Value[origin.ServerTime](t, s.Primary(), "SELECT freshet.booted()")), Exact: true,
 	}
-	if got.Part != want || old.Badge == 0 || old.Database == 0 || uint64(got.Mark) <= before || uint64(got.Mark) >= after {
+	if !reflect.DeepEqual(got.Part, want) || old.Badge == 0 || old.Database == 0 || uint64(got.Mark()) <= before || uint64(got.Mark()) >= after {
 		t.Errorf("got %+v, want %+v with a mark between %d and %d", got.Part, want, before, after)
 	}
 }
@@ -163,7 +165,7 @@ func TestATicketNamesKeysOnlyWhereItSafelyCan(t *testing.T) {
 	} {
 		var keys []string
 		for text := range strings.SplitSeq(ask[string](t, conn, "SELECT freshet.ticket("+arguments+")"), ",") {
-			key, _ := token.DecodeKey(nil, []byte(parseTicket(t, text).Key))
+			key, _ := token.DecodeKey(nil, parseTicket(t, text).Key)
 			if len(key) == 0 {
 				key = []byte("*")
 			}
@@ -356,8 +358,8 @@ func TestARecordedTokenIsVouchedForByTheSpareToo(t *testing.T) {
 	w := s.write()
 	const reach = "SELECT (freshet.runs()->-1->>'Reach')::bigint"
 	s.exec("SELECT setval(freshet.note_field(freshet.notes_made(), 'reach'), 1)")
-	if got := pgtest.Value[uint64](t, s.Primary(), reach); got < uint64(w.Mark) {
-		t.Errorf("the reach is %d, before the mark %d", got, w.Mark)
+	if got := pgtest.Value[uint64](t, s.Primary(), reach); got < uint64(w.Mark()) {
+		t.Errorf("the reach is %d, before the mark %d", got, w.Mark())
 	}
 	s.exec("SELECT setval(freshet.note_field(freshet.notes_made(), 'ticketer'), 1)") // The spare is now another run's.
 	expect(t, s.Primary(), reach, "1")

@@ -6,7 +6,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/origin"
-	"github.com/freshet/freshet/internal/model/ticket"
+	"github.com/freshet/freshet/internal/model/token"
 )
 
 func TestACommitHasItsTicketsIDAndEndsAfterTheMark(t *testing.T) {
@@ -25,8 +25,9 @@ func TestACommitHasItsTicketsIDAndEndsAfterTheMark(t *testing.T) {
 		var text string
 		exec(t, conn, "BEGIN; "+c.before)
 		shardtest.Must(t, conn.QueryRow(t.Context(), "SELECT freshet.ticket()").Scan(&text))
-		part, err := ticket.Parse(text)
+		parts, err := token.Parse(nil, []byte(text))
 		shardtest.Must(t, err)
+		part := parts[0]
 		if exec(t, conn, c.after); c.after == "PREPARE TRANSACTION 'p'" {
 			exec(t, conn, "COMMIT PREPARED 'p'")
 		}
@@ -34,7 +35,7 @@ func TestACommitHasItsTicketsIDAndEndsAfterTheMark(t *testing.T) {
 		if len(commits) != 1 {
 			t.Fatalf("%s: %d commits", c.before, len(commits))
 		}
-		if got := commits[0]; got.XID != origin.XID(part.ID) || got.End <= part.Mark || got.Segmented != c.segmented {
+		if got := commits[0]; got.XID != origin.XID(part.ID) || got.End <= part.Mark() || got.Segmented != c.segmented {
 			t.Errorf("%s: ticket %+v; the commit has id %d and ends at %s", c.before, part, got.XID, got.End)
 		}
 	}

@@ -80,7 +80,7 @@ func (c *Checker) Lost(read Read, shards []*pgmodel.Shard) {
 		doubt = max(doubt, c.doubtOn(shard, read.Evidence))
 	}
 	// An alarm about a shard that has lost nothing is needless, whatever else the session has lost.
-	if doubt <= Unwatched || !read.Session.needsAlarm(read) {
+	if needless := doubt <= Unwatched || !read.Session.needsAlarm(read); needless && !read.Forfeits {
 		c.Needless[doubt]++
 		if doubt < c.Tolerated {
 			c.Failf(ReadYourWrites, "a read of %s was told that a write was lost, but none can have been (%v)", read.Key.Name, doubt)

@@ -129,6 +129,8 @@ type Read struct {
 	Abandoned bool
 	// Evidence may be nil.
 	Evidence Evidence
+	// Forfeits says that the session has used a ticket in a way that allows an alarm.
+	Forfeits bool
 }
 
 // Evidence is what the tokens of a read and of its answer give away. It only ever makes the judge stricter.

@@ -15,7 +15,13 @@ type undoing struct {
 	// stopped is when a restore stopped every member, or zero.
 	stopped virtual.Time
 	// noticed is when every keeper had heard from a primary that was reinstated unheard, and zero for any other loss.
-	noticed virtual.Time
+	noticed    virtual.Time
+	withMemory bool
+}
+
+// WasRolledBack reports whether some run of the primary has written two logs.
+func (s *Shard) WasRolledBack() bool {
+	return slices.ContainsFunc(s.undoings, func(u *undoing) bool { return u.withMemory })
 }
 
 // Undone reports whether the record was lost with no new timeline number to tell of it.
@@ -87,6 +93,7 @@ func (s *Shard) SnapshotMachines(spared ...*Member) (rollBack func() bool) {
 		if !restore() {
 			return false
 		}
+		s.undoings[len(s.undoings)-1].withMemory = true
 		for _, m := range taken {
 			started, resumed, clean, disk := m.started, m.resumed, m.clean, m.disk
 			m.Start()

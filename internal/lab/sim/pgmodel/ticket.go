@@ -6,6 +6,7 @@ import (
 
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/ticket"
+	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
@@ -84,14 +85,14 @@ func (t *Ticketed) Then(d time.Duration, step func()) {
 }
 
 // Ticket does what freshet.ticket does in a savepoint that has not written, where only its message bears an id.
-func (t *Ticketed) Ticket(done func(ticket.Part)) {
+func (t *Ticketed) Ticket(done func(token.Part)) {
 	m := t.member
 	if !flaw.On(flaw.NoMessage) {
 		m.logLazily(&Record{tickets: m.tip().ticketLog(), bears: t.id})
 	}
-	part := ticket.Part{
-		Kind: ticket.Pending, Shard: m.shard.Number, Epoch: m.visible(nil).ownership.Epoch, Timeline: m.timeline(),
-		Run: m.TicketRun(), Mark: m.tip().End, ID: t.id,
+	part := token.Part{
+		Kind: token.Pending, Shard: m.shard.Number, Database: token.DatabaseOf(m.tip().System()), Epoch: m.visible(nil).ownership.Epoch,
+		Incarnation: token.IncarnationOf(m.started), Exact: true, Position: wal.Position{Timeline: m.timeline(), LSN: m.tip().End}, ID: t.id,
 	}
 	if first := !slices.ContainsFunc(m.tip().ticketLog().notes, m.owns); first || m.loop.Chance(0.1) {
 		xmin := m.primarysSnapshot().Xmin
@@ -161,7 +162,13 @@ func (t *Ticketed) Abort() {
 }
 
 // Commit writes those of the keys that it can, which may be none. done is called if the commit is acknowledged.
-func (t *Ticketed) Commit(keys []*Key, done func(*Record)) { t.commitOn(t.member, keys, done) }
+func (t *Ticketed) Commit(keys []*Key, done func(*Record)) {
+	if t.member.passes() {
+		t.commitOn(t.member, keys, done)
+	} else {
+		t.Abort()
+	}
+}
 
 func (t *Ticketed) commitOn(m *Member, keys []*Key, done func(*Record)) {
 	r := m.ending(t, m.change(keys, nil, m.tip().after))
@@ -194,7 +201,7 @@ func (t *Ticketed) CommitPrepared(keys []*Key, done func(*Record)) {
 	if t.keys != nil {
 		keys = t.keys
 	}
-	if slices.Contains(m.PreparedTicketed(), t) && !slices.ContainsFunc(keys, m.blocked) {
+	if slices.Contains(m.PreparedTicketed(), t) && m.passes() && !slices.ContainsFunc(keys, m.blocked) {
 		t.commitOn(m, keys, done)
 	}
 }
