@@ -54,6 +54,8 @@ type transaction struct {
 	// commits are those that were acknowledged, the first at acknowledged. Only a prepared transaction has more than one.
 	commits      []*pgmodel.Record
 	acknowledged virtual.Time
+	// idle says that the session holds the ticket for a key that the transaction did not write.
+	idle bool
 }
 
 func (t *transaction) committed(r *pgmodel.Record) bool {
@@ -61,7 +63,7 @@ func (t *transaction) committed(r *pgmodel.Record) bool {
 }
 
 func (t *transaction) acknowledgedBy(at virtual.Time) bool {
-	return t != nil && len(t.commits) > 0 && t.acknowledged <= at
+	return t != nil && len(t.commits) > 0 && t.acknowledged <= at && !t.idle
 }
 
 // keptSince reports whether the store has had the first commit ever since a time.
@@ -77,11 +79,12 @@ type ticketedWrite struct {
 	open    *pgmodel.Ticketed
 	keys    []*pgmodel.Key
 	order   token.Write
+	ticket  token.Part
 	text    string
 	outcome transaction
 	// alarms is how many the session had had when it took the ticket.
-	alarms             int
-	prepared, careless bool
+	alarms                    int
+	byKey, prepared, careless bool
 }
 
 // writeWithTicket takes its ticket before it writes, which is the harder order. It reports false if the member gives none.
@@ -99,21 +102,25 @@ func (c *client) writeWithTicket(s step, m *pgmodel.Member, keys []*pgmodel.Key)
 func (t *ticketedWrite) take(ticket token.Part) {
 	w := t.world
 	w.transactions[nameOf(&ticket)] = &t.outcome
-	parts := []token.Part{ticket}
-	if w.Chance(0.6) && !w.setup.WholeShards {
-		parts = nil
-		for _, key := range t.keys {
-			ticket.Key, _ = token.EncodeKey(nil, []byte(key.Name))
-			parts = append(parts, ticket)
-		}
-	}
-	t.text, t.alarms = string(token.Append(nil, parts)), t.client.alarms
+	t.ticket, t.byKey = ticket, w.Chance(0.6) && !w.setup.WholeShards && t.open.MayName(t.keys)
+	t.text, t.alarms = t.spell(t.keys), t.client.alarms
 	w.logf("client%d takes the ticket %s (prepared: %t, careless: %t)", t.id, t.text, t.prepared, t.careless)
 	if t.careless {
 		t.add(t.text)
 		t.step.end()
 	}
 	t.open.Then(w.Between(0, virtual.Pick(w.Loop, ms, ms, 20*ms, 400*ms)), t.finish)
+}
+
+// spell returns the token of a write to some keys.
+func (t *ticketedWrite) spell(keys []*pgmodel.Key) string {
+	parts := make([]token.Part, len(keys))
+	for i, key := range keys {
+		if parts[i] = t.ticket; t.byKey {
+			parts[i].Key, _ = token.EncodeKey(nil, []byte(key.Name))
+		}
+	}
+	return string(token.Append(nil, token.Compact(parts)))
 }
 
 func (t *ticketedWrite) finish() {
@@ -147,7 +154,7 @@ func (t *ticketedWrite) acknowledge(r *pgmodel.Record) {
 	if len(t.outcome.commits) > 1 {
 		return
 	}
-	t.outcome.acknowledged = w.Now()
+	t.outcome.acknowledged, t.outcome.idle = w.Now(), t.careless && len(r.Versions) < len(t.keys)
 	w.counts.Writes++
 	w.counts.Ticketed++
 	w.After(w.hop(), func() {
@@ -161,10 +168,13 @@ func (t *ticketedWrite) acknowledge(r *pgmodel.Record) {
 // join makes the session owe the write.
 func (t *ticketedWrite) join(r *pgmodel.Record) {
 	w := t.world
+	var written []*pgmodel.Key
 	for _, v := range r.Versions {
+		written = append(written, v.Key)
 		t.session.Wrote(v, w.Now())
 		w.logf("client%d wrote %s v%d at %v", t.id, v.Key.Name, v.Number, r.Position())
 	}
+	t.text = t.spell(written) // A key that was locked has no version, so the judge would call its loss no loss.
 	// A careless session trusts what it holds, unless an alarm may have taken that away.
 	if trusts := t.careless && t.client.alarms == t.alarms && t.reading == 0; trusts {
 		return

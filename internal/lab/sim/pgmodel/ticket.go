@@ -49,8 +49,9 @@ func (m *Member) ending(t *Ticketed, r *Record) *Record {
 
 // logLazily adds a record that nobody flushes, unless another session happens to.
 func (m *Member) logLazily(r *Record) {
+	partlyFlushed := m.partial != 0 // The flush position must not go back.
 	m.insert(r)
-	if m.loop.Chance(0.5) {
+	if partlyFlushed || m.loop.Chance(0.5) {
 		m.flush()
 	} else {
 		m.later(200*time.Millisecond, m.flush)
@@ -99,6 +100,11 @@ func (t *Ticketed) Ticket(done func(token.Part)) {
 		m.storeInNote(func(n *ticketNote) { n.done = xmin })
 	}
 	t.storeReach(16, func() { done(part) })
+}
+
+// MayName reports whether freshet.ticket would accept some keys. It refuses another shard's.
+func (t *Ticketed) MayName(keys []*Key) bool {
+	return !slices.ContainsFunc(keys, func(k *Key) bool { return !t.member.visible(nil).claim(k.Bucket).Owned })
 }
 
 // TicketRun names the member's run.
