@@ -305,8 +305,13 @@ func (w *World) judge(q *request, answer cache.Answer) {
 	case cache.Found, cache.Absent, cache.Invalid:
 		w.judgeValue(q, answer)
 	case cache.Lost:
-		w.counts.Lost++
-		w.checker.Lost(q.Read, w.store.Shards)
+		if !q.Forfeits {
+			w.counts.Lost++
+		}
+		before := w.checker.Needless
+		if w.checker.Lost(q.Read, w.store.Shards); w.checker.Needless != before {
+			w.logf("that alarm was needless")
+		}
 		return
 	case cache.Elsewhere:
 		w.counts.Redirected++

@@ -22,7 +22,7 @@ var (
 	seedFlag    = flag.Uint64("seed", 0, "replay this one seed, and print its story")
 	firstFlag   = flag.Uint64("first", 1, "the first seed")
 	seedsFlag   = flag.Uint64("seeds", 0, "how many seeds each scenario gets, instead of its usual number")
-	ticketsFlag = flag.String("tickets", "", "only: run just the seeds in which clients take tickets; none: just the others")
+	ticketsFlag = flag.String("tickets", "none", "only: run just the seeds in which clients take tickets; none: just the others")
 )
 
 func TestMain(m *testing.M) {

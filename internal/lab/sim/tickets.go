@@ -185,14 +185,16 @@ func (t *ticketedWrite) join(r *pgmodel.Record) {
 	}
 }
 
-var ticketPrefix = []byte("f2.")
+func hasTicket(text []byte) bool {
+	return bytes.HasPrefix(text, []byte("f2.")) || bytes.Contains(text, []byte(",f2."))
+}
 
 // judgeToken checks that a node gives a ticket only in answer to one, since release 0.5's clients reject it.
 func (w *World) judgeToken(q *request, answer cache.Answer) {
-	brought := bytes.Contains(q.token, ticketPrefix)
+	brought := hasTicket(q.token)
 	if brought && q.hit {
 		w.counts.TicketHits++
-	} else if !brought && bytes.Contains(answer.Token, ticketPrefix) {
+	} else if !brought && hasTicket(answer.Token) {
 		w.checker.Failf(check.Answers, "a read with the token %q was given %q", q.token, answer.Token)
 	}
 }
