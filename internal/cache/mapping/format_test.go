@@ -14,7 +14,7 @@ import (
 )
 
 // shapes has the hash of each Format's memory.
-var shapes = map[int]string{2: "5887f9848201a4f0"}
+var shapes = map[int]string{2: "d6d3de1d06ffcbfd"}
 
 func describe(to io.Writer, t reflect.Type) {
 	switch t.Kind() {
