@@ -33,7 +33,9 @@ type want struct {
 	first clock.Instant
 	// readers is how many were waiting when it was last sent.
 	readers int
-	seen    origin.LeaseID
+	// background says that they were all background reads.
+	background bool
+	seen       origin.LeaseID
 	// notBefore holds back the next request.
 	notBefore clock.Instant
 }
@@ -50,7 +52,8 @@ func (s *fills) sendWant(now clock.Instant, wq *queue) (again clock.Instant) {
 	w := &wq.want
 	// A want is sent once, and again if it may have been lost. A guard that is short of permits also hears each
 	// time the waiting reads double, so that it can fill the most wanted keys first.
-	news := w.sent == 0 || now >= w.repeatAt || len(wq.waiters) >= 2*w.readers && w.to.Busy()
+	promoted := w.background && !wq.inBackground()
+	news := w.sent == 0 || now >= w.repeatAt || promoted || (len(wq.waiters) >= 2*w.readers && w.to.Busy())
 	switch {
 	case !news:
 		return w.repeatAt
@@ -89,7 +92,9 @@ func (s *fills) sendWant(now clock.Instant, wq *queue) (again clock.Instant) {
 	w.to.Await(now)
 	// The guard forgets a want whose readers have all given up, and knows nothing of later ones.
 	w.sent, w.repeatAt, w.readers = now, now.Add(min(protocol.WantRepeat, want.Wait)), len(wq.waiters)
+	w.background = wq.inBackground()
 	sent := want
+	sent.Asker.Background = w.background
 	sent.Heard = w.to.Heard
 	s.keepers.Send(w.to, protocol.Message{Want: &sent})
 	return w.repeatAt
@@ -195,4 +200,9 @@ func (s *fills) alreadyHas(now clock.Instant, entry *protocol.Entry) bool {
 	}
 	defer ref.Release()
 	return s.feed.Tracked(key, ref) && ref.Holds(entry.Absent, entry.Row)
+}
+
+// inBackground reports whether only background reads wait for the key.
+func (wq *queue) inBackground() bool {
+	return !slices.ContainsFunc(wq.waiters, func(w *waiter) bool { return !w.Asker.Background })
 }

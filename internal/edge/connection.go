@@ -53,8 +53,9 @@ type connection struct {
 	w     *resp.Writer
 	queue replyQueue
 	// waiting counts the waiters that have not been written out, answered or not.
-	waiting int
-	mailbox mailbox
+	// background counts those of them that are background reads.
+	waiting, background int
+	mailbox             mailbox
 	// rowBytes is the size of the largest recent row, which the next answers are expected to have.
 	rowBytes int
 	// forwards is the context of the reads that other nodes make for it, from the first one on.
@@ -66,7 +67,7 @@ type connection struct {
 	bar          bar
 	// frames is set once the connection has upgraded to the Go client's protocol.
 	frames *frameState
-	// behalf is that of the get that is being run.
+	// behalf is that of the get that is being run, or follows from a RESP connection's name.
 	behalf read.Behalf
 
 	// buffers is what the connection holds of the server's pool. It is evicted for holding too much,
@@ -281,7 +282,7 @@ func (s *connection) try(key, sessionToken []byte, mode cache.Mode) *cache.Answe
 	}
 	read := &s.work.read
 	read.Key, read.Token, read.Mode, read.Arrived, read.Ordered = key, sessionToken, mode, s.now, s.frames == nil
-	if read.Waiting = s.waiting; s.behalf.Client != 0 {
+	if read.Waiting = s.waiting - s.background; s.behalf.Client != 0 {
 		read.Waiting = int(s.behalf.Waiting)
 	}
 	answer := &s.work.answer
@@ -306,7 +307,7 @@ func (s *connection) try(key, sessionToken []byte, mode cache.Mode) *cache.Answe
 // await hands the read that try could not answer to the cache.
 func (s *connection) await(w *waiter, wait time.Duration, lot read.Lot) {
 	s.misses++
-	s.work.read.Asker = read.Asker{Client: read.Client(s.id).For(s.behalf), Lot: lot}
+	s.work.read.Asker = read.Asker{Client: read.Client(s.id).For(s.behalf), Lot: lot, Background: s.behalf.Background()}
 	read := &s.work.read
 	w.metered = s.server.options.Meter.Begin(read.Key, read.Mode, s.now)
 	if s.enlist(w, len(read.Key)+len(read.Token)) {

@@ -90,7 +90,10 @@ func (s *connection) selectDatabase(args [][]byte) {
 	}
 }
 
-func (s *connection) setName(name []byte) { s.name = string(name[:min(len(name), maxNameBytes)]) }
+func (s *connection) setName(name []byte) {
+	s.name = string(name[:min(len(name), maxNameBytes)])
+	s.behalf = behalfOfName(s.name)
+}
 
 func (s *connection) client(args [][]byte) {
 	switch sub := word(args[1]); {

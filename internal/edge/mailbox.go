@@ -39,6 +39,7 @@ type waiter struct {
 	bytes int
 	// reservedBytes is the size of a row that has been added to mailbox.bytes, and refusedBytes of one that could not be.
 	reservedBytes, refusedBytes int
+	background                  bool
 
 	// For RESP: the reply that it is part of, and its place in reply.known.
 	reply  *reply
@@ -55,9 +56,12 @@ func (s *connection) enlist(w *waiter, bytes int) bool {
 	w.mailbox = &s.mailbox
 	s.waiting++
 	s.server.counters.waiting.Add(1)
+	hasRoom := s.enlistBackground(w)
 
 	var reason string
 	switch {
+	case !hasRoom:
+		reason = "too many background reads are waiting on this node"
 	case s.server.in(finishing):
 		reason = "the node is stopping"
 	case !s.mailbox.waits.take(waiterBytes+bytes, 0):
@@ -78,6 +82,9 @@ func (s *Server) shed(reason string) cache.Answer {
 // dismiss undoes enlist, as a waiter's answer goes to the output.
 func (s *connection) dismiss(w *waiter) {
 	s.waiting--
+	if w.background {
+		s.background--
+	}
 	s.noteAnswer(&w.answer)
 	s.rowBytes = max(s.rowBytes, w.refusedBytes)
 	s.mailbox.bytes.Add(-int64(w.bytes))
@@ -106,6 +113,9 @@ func (w *waiter) reserve(rowBytes int) bool {
 func (w *waiter) Answer(answer cache.Answer) {
 	m := w.mailbox
 	m.server.counters.waiting.Add(-1)
+	if w.background {
+		m.server.counters.background.Add(-1)
+	}
 	m.waits.give(w.bytes)
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/freshet/freshet/internal/cache"
@@ -166,7 +165,7 @@ func (s *connection) forward(remote forwarding) {
 		s.forwards, s.endForwards = context.WithCancel(s.server.ctx)
 		s.rowBytes = max(s.rowBytes, unknownRowBytes)
 	}
-	behalf := read.Behalf{Client: read.Client(s.id), Waiting: uint16(min(s.waiting, math.MaxUint16))}
+	behalf := read.Behalf{Client: read.Client(s.id), Waiting: max(uint16(min(s.waiting, read.MostWaiting)), s.behalf.Waiting)}
 	s.server.tasks.Go(func() {
 		ctx, cancel := context.WithTimeout(s.forwards, redisWait)
 		defer cancel()

@@ -21,7 +21,7 @@ type Stats struct {
 }
 
 type counters struct {
-	accepted, waiting                             atomic.Int64
+	accepted, waiting, background                 atomic.Int64
 	requests, shed, evicted, turnedAway, timedOut atomic.Uint64
 }
 

@@ -78,9 +78,14 @@ const (
 // because of their bytes, and asking twice only doubles those.
 func (b *budget) charge(rowBytes int) { *b = max(*b-hedgeCost*budget(rowBytes>>14), 0) }
 
+// affords reports whether a call can have a hedge. Background reads leave half of the budget to others.
+func (b *budget) affords(c *call) bool {
+	return *b >= hedgeCost && (*b > maxBudget/2 || !c.Behalf.Background())
+}
+
 // spend pays for one hedge, if it can.
-func (b *budget) spend() bool {
-	if *b < hedgeCost {
+func (b *budget) spend(c *call) bool {
+	if !b.affords(c) {
 		return false
 	}
 	*b -= hedgeCost
@@ -188,7 +193,7 @@ func (d *Dispatcher) passOver(c *call) {
 	if first.sent > second.sent {
 		first, second = second, first
 	}
-	if first.conn.node.silent && !second.pending && d.choose(c, shunned) != nil && d.slowHedges.spend() {
+	if first.conn.node.silent && !second.pending && d.choose(c, shunned) != nil && d.slowHedges.spend(c) {
 		first.conn.abandon(first.id)
 		*first = attempt{}
 		d.hedge(c, second)
@@ -224,7 +229,7 @@ func (d *Dispatcher) hedge(c *call, a *attempt) {
 	default:
 		payer = &d.slowHedges
 	}
-	if payer != nil && *payer < hedgeCost {
+	if payer != nil && !payer.affords(c) {
 		return
 	}
 	worst := shunned

@@ -250,7 +250,10 @@ func (r *receiver) declined(c *call, other *attempt) {
 }
 
 func (r *receiver) mayAskAgain(c *call) bool {
-	return c.declined[maxDeclines-1] == nil && (c.refusals == 0 || c.refusals < maxRefusals && r.secondOpinions.spend())
+	if c.declined[maxDeclines-1] != nil {
+		return false
+	}
+	return c.refusals == 0 || (c.refusals < maxRefusals && r.secondOpinions.spend(c))
 }
 
 // refused returns the error for a reason. Refusals come in floods with one reason, which then share it.

@@ -29,7 +29,7 @@ func (l *leaders) join(c *call) bool {
 	}
 	entry := &l.table[hash%uint64(len(l.table))]
 	leader := entry.call
-	if entry.turn != l.turn || leader.key != c.key || leader.Mode != c.Mode || leader.token.Text != c.token.Text {
+	if entry.turn != l.turn || !leader.serves(c) {
 		entry.call, entry.turn = c, l.turn
 		return false
 	}
@@ -40,6 +40,12 @@ func (l *leaders) join(c *call) bool {
 	leader.next = c
 	leader.followers++
 	return true
+}
+
+// serves reports whether a call's get will do for another.
+func (c *call) serves(other *call) bool {
+	alike := c.key == other.key && c.Mode == other.Mode && c.token.Text == other.token.Text
+	return alike && c.Behalf.Background() == other.Behalf.Background()
 }
 
 // leave takes a follower from its leader, and gives it the leader's reasons for being late.

@@ -30,7 +30,7 @@ type Request struct {
 	Mode read.Mode
 	// Session is nil for reads without one.
 	Session *token.Session
-	// Behalf is set by a node that forwards.
+	// Behalf is set by a node that forwards, and for a background read.
 	Behalf read.Behalf
 }
 
@@ -113,6 +113,9 @@ func (d *Dispatcher) begin(r *query) {
 		r.heed(deadline, processStart) // which spares two more readings of clocks
 	} else if ok {
 		r.heed(deadline, time.Now())
+	}
+	if isBackground(r.ctx) {
+		r.Behalf = read.InBackground
 	}
 	if r.Session != nil {
 		r.token = r.Session.Begin()

@@ -123,13 +123,19 @@ func (a *allowance) refill(now clock.Instant, spending bool) {
 }
 
 // wait is how long until a permit may be had, as far as is known now.
-func (a *allowance) wait(now clock.Instant, cost int) (d time.Duration) {
+func (a *allowance) wait(now clock.Instant, cost int) time.Duration {
+	return a.waitLeaving(now, cost, 0)
+}
+
+// waitLeaving is wait for a permit that must leave so many to others, or as many as a full bucket can.
+func (a *allowance) waitLeaving(now clock.Instant, cost int, kept float64) (d time.Duration) {
 	cost = a.charge(cost)
-	if lacking := max(float64(cost)-a.tokens, 1-a.queries); lacking > 0 {
-		rate, _ := a.pace()
+	rate, burst := a.pace()
+	tokens, queries := max(float64(cost), min(float64(cost)+kept, burst)), min(1+kept, a.usualBurst())
+	if lacking := max(tokens-a.tokens, queries-a.queries); lacking > 0 {
 		d = 1 + time.Duration(lacking/rate*float64(time.Second))
 	}
-	excess := a.counted + cost - a.limit
+	excess := a.counted + cost + int(kept) - a.limit
 	switch {
 	case excess <= 0:
 		return d

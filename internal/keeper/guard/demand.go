@@ -55,6 +55,8 @@ type demand struct {
 	// number, their lot, so that they are filled together. This is the highest of those that want the key.
 	modest bool
 	lot    read.Lot
+	// background says that only background reads have wanted it.
+	background bool
 	// index is the place in the queue.
 	index int
 
@@ -100,14 +102,17 @@ func (gd *Guard) Wanted(now clock.Instant, n *feed.Node, want *protocol.Want) {
 	}
 	first := d == nil || !d.askedBy(n)
 	echoes := first && d != nil && now.Sub(d.askedAt) < echoGap
-	modest := want.Wait > 0 && first && !echoes && ls.fairness.count(now, n.ID(), n.Spread(), want.Asker, gd.rights.budget.Rate)
+	background := want.Asker.Background
+	counts := want.Wait > 0 && first && !echoes && !background
+	modest := counts && ls.fairness.count(now, n.ID(), n.Spread(), want.Asker, gd.rights.budget.Rate)
 	// Under a late stream every client misses through no fault of its own, and a flood of cold keys ranks last anyway.
 	modest = modest && !gd.stream.Late(now)
 	if d == nil {
-		if want.Wait == 0 || len(ls.demands) >= maxDemands && !modest {
+		if want.Wait == 0 || !ls.hasRoom(modest, background) {
 			return
 		}
 		d = &demand{key: want.Key, need: want.Need, since: now, besides: want.Besides}
+		d.background = background
 		ls.demands[want.Key], ls.all = d, append(ls.all, d)
 		heap.Push(&ls.queue, d)
 	}
@@ -126,6 +131,7 @@ func (gd *Guard) Wanted(now clock.Instant, n *feed.Node, want *protocol.Want) {
 		// A key of a multi-get is never timely. The call waits for all its keys, and their ranks must not part when that lapses.
 		d.weight, d.askedAt, d.timely = weight, now, want.Asker.Lot == 0
 	}
+	d.background = d.background && background
 	d.modest, d.lot = d.modest || modest, max(d.lot, want.Asker.Lot)
 	if d.state == queued {
 		if want.Need > d.need {
@@ -133,6 +139,14 @@ func (gd *Guard) Wanted(now clock.Instant, n *feed.Node, want *protocol.Want) {
 		}
 		heap.Fix(&ls.queue, d.index)
 	}
+}
+
+// hasRoom reports whether a want may start a new demand.
+func (ls *leases) hasRoom(modest, background bool) bool {
+	if background {
+		return len(ls.demands) < maxDemands/2
+	}
+	return modest || len(ls.demands) < maxDemands
 }
 
 // outdated reports whether a poll has overtaken a want by so much that the node has repeated it, or needs it no more.
@@ -232,7 +246,7 @@ func (d *demand) worth() int {
 }
 
 // queue puts the demands of modest clients first, then those of most worth, then of the highest
-// lot, and among equals the one asked for last.
+// lot, and among equals the one asked for last. Background demands follow all others.
 type queue struct{ ranked.Heap[*demand] }
 
 // best returns the first demand. Only those that get there need to have their age looked at.
@@ -261,6 +275,8 @@ func (d *demand) Index() *int { return &d.index }
 
 func (d *demand) Before(other *demand) bool {
 	switch a, b := d, other; {
+	case a.background != b.background:
+		return b.background
 	case a.modest != b.modest:
 		return a.modest
 	case a.worth() != b.worth():

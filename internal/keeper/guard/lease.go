@@ -137,6 +137,9 @@ func (gd *Guard) grantQueued(now clock.Instant) {
 		if table != nil && d.awaited(now) {
 			cost = table.Permits()
 		}
+		if d.background && !gd.canSpare(now, cost) {
+			return
+		}
 		payer := gd.payer(now, cost)
 		if payer == nil {
 			// A spot check, which has no weight, must not hold up reads.

@@ -21,6 +21,7 @@ import (
 // crowd is some clients that together make calls at a rate, each for keys that nobody else wants.
 type crowd struct {
 	clients, keys, perSecond int
+	background               bool
 	// A call has failed if any of its keys was refused, and is late if it failed or took over 10 ms.
 	calls, failed, late int
 }
@@ -51,7 +52,7 @@ func scarce(t *testing.T, shards, limit int, meanwhile func(*World), crowds ...*
 				if w.Now() < began+second {
 					call.tally = new(crowd)
 				}
-				asker := read.Asker{Client: read.Client(base + w.IntN(c.clients))}
+				asker := read.Asker{Client: read.Client(base + w.IntN(c.clients)), Background: c.background}
 				if c.keys > 1 {
 					asker.Lot = read.Lot(1 + w.IntN(65535))
 				}
