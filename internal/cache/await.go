@@ -43,6 +43,8 @@ type waiter struct {
 	patience clock.Instant
 	// askedElsewhere says that other shards have been asked for its tickets' commits.
 	askedElsewhere bool
+	// dispatched says that it has been taken to a shard before.
+	dispatched bool
 }
 
 // Await implements Reader.

@@ -40,6 +40,8 @@ type Options struct {
 	Send func(to placement.NodeID, message protocol.Message)
 	// Lose, if set, is told whenever entries are dropped. It must not call the cache.
 	Lose func(Loss)
+	// Relay, if set, keeps Await from waiting for a shard's lock. It must have another goroutine call AwaitRelayed soon.
+	Relay func()
 }
 
 // Loss says which entries were dropped, and why.
@@ -82,6 +84,7 @@ type Cache struct {
 	shards    atomic.Pointer[[]*shard]
 	sweep     sweep
 	limbo     limbo
+	relay     relay
 	pressure  pressure
 	effort    follow.Effort
 	unknown   fresh.UnknownParts
@@ -97,6 +100,7 @@ func New(options Options) *Cache {
 	if c.lose == nil {
 		c.lose = func(Loss) {}
 	}
+	c.relay.ask = options.Relay
 	c.shards.Store(new([]*shard))
 	c.knowledge.Board, c.knowledge.Audit = options.Board, options.Audit
 	c.knowledge.Change(func(*fresh.Layout) {})

@@ -53,7 +53,9 @@ type queue struct {
 }
 
 func (s *waiting) await(now clock.Instant, w *waiter, key string, bucket keyspace.Bucket) {
-	s.mu.Lock()
+	if !s.lockFor(w) {
+		return
+	}
 	defer s.mu.Unlock()
 	if s.retired {
 		w.refuse(read.NoOwner, "the key's shard was removed")

@@ -129,9 +129,6 @@ func (s *connection) step(now clock.Instant, input []byte) {
 	}
 	s.work.tally.Flush()
 	s.server.options.Meter.Flush(&s.work.hits, now)
-	if after := s.server.options.AfterBatch; after != nil {
-		after()
-	}
 	// The cache may have answered before Await returned.
 	s.collect()
 

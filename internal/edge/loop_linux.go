@@ -2,8 +2,6 @@ package edge
 
 import (
 	"net"
-	"runtime"
-	"slices"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
@@ -20,11 +18,11 @@ const (
 	calmFor      = time.Second
 )
 
-// loops serves TCP connections from as few threads as can keep up, because connections
-// that share a thread share its wake-ups; see journal/network-loop.md. The server's lock guards
-// the fields.
+// loops serves clients from as few threads as can keep up, because connections that share a thread share its
+// wake-ups. Those threads do nothing else, so that no hit waits for the feed; see journal/hit-loops.md.
+// The server's lock guards the fields.
 type loops struct {
-	// started begins with the node's own loop, if it has one. The first active take connections.
+	// The first active of started take connections.
 	started       []*loop
 	active, limit int
 	// turn counts the connections dealt out.
@@ -39,17 +37,31 @@ type loop struct {
 	borrowed bool
 	input    []byte
 	shorts   shorts
+	// missed says that a job has been posted, which sends what this round's misses ask of other nodes.
+	missed bool
 	// wasBusy is Busy at the last balancing.
 	wasBusy time.Duration
 }
 
-func newLoops(home *reactor.Loop) *loops {
-	// One processor is left without a loop, since a loop keeps its processor during a short sleep.
-	p := &loops{limit: min(max(runtime.GOMAXPROCS(0)-1, 1), maxLoops)}
-	if home != nil {
-		p.started, p.active = []*loop{{Loop: home, borrowed: true, input: make([]byte, readBytes)}}, 1
+// newLoops leaves one processor to the node's loop and one to its goroutines, since a loop keeps its processor during
+// a short sleep. If no other is left, clients share the node's loop.
+func newLoops(home *reactor.Loop, processors int) *loops {
+	spare := processors - 2
+	if (spare < 1 || trialShared) && home != nil {
+		return &loops{started: []*loop{{Loop: home, borrowed: true, input: make([]byte, readBytes)}}, active: 1, limit: 1}
 	}
-	return p
+	return &loops{limit: min(max(spare, 1), maxLoops)}
+}
+
+// sendMisses has the round's misses leave together, after its hits have.
+func (l *loop) sendMisses(s *Server) {
+	if !l.missed {
+		l.missed = true
+		l.Post(func() {
+			l.missed = false
+			s.options.AfterMisses()
+		})
+	}
 }
 
 // adopt takes a connection over if it can.
@@ -74,20 +86,9 @@ func (p *loops) adopt(conn net.Conn, s *connection) (link, bool) {
 	return startLoopLink(p.next(), fd, layer, s), true
 }
 
-// serving returns the loops that take connections. Where there are processors to spare, a crowded
-// first loop is left to the node's other work.
-func (p *loops) serving() []*loop {
-	if p.active > 1 && p.limit > 2 && p.started[0].borrowed {
-		return p.started[1:p.active]
-	}
-	return p.started[:p.active]
-}
-
-// next deals from the last loop, since the first has the node's other work.
 func (p *loops) next() *loop {
-	serving := p.serving()
 	p.turn++
-	return serving[len(serving)-1-(p.turn-1)%len(serving)]
+	return p.started[p.turn%p.active]
 }
 
 func (p *loops) activate(count int) error {
@@ -108,18 +109,14 @@ func (p *loops) balance(now clock.Instant, links map[*connection]link) float64 {
 	for _, l := range p.started {
 		busy := l.Busy()
 		share := float64(busy-l.wasBusy) / float64(now.Sub(p.balancedAt))
-		l.wasBusy, total = busy, total+share
-		// More loops cannot relieve one that has no client. They would only take the processors that its work needs.
-		if slices.Contains(p.serving(), l) {
-			busiest = max(busiest, share)
-		}
+		l.wasBusy, total, busiest = busy, total+share, max(busiest, share)
 	}
 	p.balancedAt = now
 
 	want := p.active
 	switch {
 	case busiest > crowdedShare:
-		want, p.neededAt = max(p.active, min(2*p.active, p.limit, len(links)+1)), now
+		want, p.neededAt = max(p.active, min(2*p.active, p.limit, len(links))), now
 	case total >= calmShare*float64(p.active-1):
 		p.neededAt = now
 	case now.Sub(p.neededAt) >= calmFor:

@@ -67,8 +67,10 @@ func TestABusyLoopGetsCompanyUntilItIsCalmAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer home.Close()
-	p, links := newLoops(home), map[*connection]link{new(connection): new(netLink), new(connection): new(netLink)}
-	p.limit = 4
+	p, links := newLoops(home, 6), map[*connection]link{new(connection): new(netLink), new(connection): new(netLink), new(connection): new(netLink)}
+	if err := p.activate(1); err != nil {
+		t.Fatal(err)
+	}
 	defer p.close()
 	// The loop's work is real, and the clock is not: a share of one is whatever time it took.
 	now := clock.Now()
@@ -89,11 +91,8 @@ func TestABusyLoopGetsCompanyUntilItIsCalmAgain(t *testing.T) {
 	if busySpell(p.started[0]); p.active != 2 {
 		t.Fatalf("%d loops after a busy spell", p.active)
 	}
-	if busySpell(p.started[0]); p.active != 2 {
-		t.Fatalf("%d loops, though the busy one has no client to give away", p.active)
-	}
 	if busySpell(p.started[1]); p.active != 3 {
-		t.Fatalf("%d loops after the two clients' loop was busy", p.active)
+		t.Fatalf("%d loops for three clients, after another", p.active)
 	}
 	if p.balance(now.Add(time.Hour), links); p.active != 1 {
 		t.Fatalf("%d loops after a calm one", p.active)

@@ -12,7 +12,7 @@ import (
 // loops adopts nothing where there is no epoll.
 type loops struct{}
 
-func newLoops(*reactor.Loop) *loops { return new(loops) }
+func newLoops(*reactor.Loop, int) *loops { return new(loops) }
 
 func (*loops) adopt(net.Conn, *connection) (link, bool) { return nil, false }
 

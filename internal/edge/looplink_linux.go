@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -21,8 +22,10 @@ const (
 	closed
 )
 
-// loopLink is a connection in a loop. Only that loop touches it, apart from wake, abort and moveTo.
+// loopLink is a connection in a loop. Only that loop touches it, apart from wake, abort, moveTo and deliver.
 type loopLink struct {
+	// mu is held by whoever steps the connection. Nobody waits for it: a loop that finds it taken comes back in its next round.
+	mu sync.Mutex
 	// loop is changed only by the loop that it names, to go to destination.
 	loop, destination atomic.Pointer[loop]
 	fd                int
@@ -35,14 +38,14 @@ type loopLink struct {
 	watched  bool
 	// movedAt is when a blocked link last sent anything.
 	movedAt clock.Instant
-	// held says that input waits among the loop's shorts.
+	// held says that input waits among the loop's shorts, which have the lock meanwhile.
 	held    bool
 	aborted atomic.Bool
 }
 
 func startLoopLink(on *loop, fd int, tls *tlsLayer, s *connection) *loopLink {
 	l := &loopLink{fd: fd, tls: tls, connection: s, interest: reactor.Readable}
-	s.mailbox.wake = l.wake
+	s.mailbox.wake = l.mailArrived
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, socketBytes)
 	l.loop.Store(on)
 	l.moveTo(on)
@@ -69,7 +72,12 @@ func (l *loopLink) handleWake(on *loop) {
 		l.wake() // it has moved since
 		return
 	}
-	if l.catchUp(); l.state == closed {
+	if l.catchUp(); !l.mu.TryLock() {
+		l.wake()
+		return
+	}
+	defer l.mu.Unlock()
+	if l.state == closed {
 		return
 	}
 	if to := l.destination.Load(); to != on {
@@ -98,7 +106,10 @@ func (l *loopLink) proceed() {
 }
 
 func (l *loopLink) handle(events reactor.Events) {
-	switch l.catchUp(); {
+	if l.catchUp(); !l.mu.TryLock() {
+		return // epoll reports the events again
+	}
+	switch {
 	case l.state == closed:
 	case events&reactor.Broken != 0 || l.aborted.Load():
 		l.close()
@@ -108,6 +119,9 @@ func (l *loopLink) handle(events reactor.Events) {
 		l.readAhead()
 	case l.interest == reactor.Readable:
 		l.read()
+	}
+	if !l.held {
+		l.mu.Unlock()
 	}
 }
 
@@ -156,8 +170,10 @@ func (l *loopLink) step(input []byte) { l.stepAt(clock.Now(), input) }
 
 func (l *loopLink) stepAt(now clock.Instant, input []byte) {
 	s := l.connection
-	s.shedsExcess = now < s.losingUntil && l.loop.Load().Swamped()
-	s.step(now, input)
+	s.shedsExcess = now < s.losingUntil && reactor.AnySwamped()
+	if s.step(now, input); s.misses > 0 {
+		l.loop.Load().sendMisses(s.server)
+	}
 	switch {
 	case !l.flush():
 	case s.finished():
@@ -171,7 +187,7 @@ func (l *loopLink) stepAt(now clock.Instant, input []byte) {
 	default:
 		l.watch(0)
 		if on := l.loop.Load(); s.canResume() && !s.awaitsTurn.Swap(true) {
-			// Proofs, the feed and clients that ask for little all come first.
+			// Clients that ask for little come first, and so do proofs and the feed on the node's own loop.
 			on.Later(func() {
 				s.awaitsTurn.Store(false)
 				l.handleWake(on)
@@ -180,10 +196,9 @@ func (l *loopLink) stepAt(now clock.Instant, input []byte) {
 	}
 }
 
-// flush reports whether the socket took all of the output.
-func (l *loopLink) flush() bool {
+// send offers the output to the socket once. It returns how much that took, and whether it was the whole.
+func (l *loopLink) send() (n int, whole bool, errno unix.Errno) {
 	s := l.connection
-	n, errno := 0, unix.Errno(0)
 	output, markSent := s.output(), s.markSent
 	if l.tls != nil {
 		output, markSent = l.tls.seal(s), l.tls.markSent
@@ -191,11 +206,19 @@ func (l *loopLink) flush() bool {
 	if len(output) > 0 {
 		n, errno = reactor.Send(l.fd, output)
 	}
+	markSent(n)
+	return n, n == len(output) && len(s.output()) == 0, errno
+}
+
+// flush reports whether the socket took all of the output.
+func (l *loopLink) flush() bool {
+	s := l.connection
+	n, whole, errno := l.send()
 	if errno != 0 && errno != unix.EAGAIN && errno != unix.EINTR {
 		l.close()
 		return false
 	}
-	if markSent(n); n < len(output) || len(s.output()) > 0 {
+	if !whole {
 		s.account(socketBytes + l.tls.held())
 		if n > 0 || l.state != blocked {
 			s.noteProgress()

@@ -144,7 +144,9 @@ func (l *netLink) step() bool {
 	s := l.connection
 	for again := true; again; again = !l.done && (l.unseen || s.canResume()) {
 		l.unseen = false
-		s.step(clock.Now(), nil)
+		if s.step(clock.Now(), nil); s.misses > 0 {
+			s.server.options.AfterMisses()
+		}
 		l.done = !l.flush() || s.finished() || s.closeBy.passed(s.now)
 	}
 	return !l.done

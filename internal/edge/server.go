@@ -22,6 +22,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -60,10 +61,9 @@ type Options struct {
 	ShardOf func(now clock.Instant, key string) cache.Answer
 	// Primaries, if set, returns those that the node follows.
 	Primaries func(now clock.Instant) []token.Primary
-	// AfterBatch, if set, is called after each batch of requests, so that what they made the
-	// cache send can leave together.
-	AfterBatch func()
-	// Loop, if set, serves clients for as long as it can keep up. It must outlast the server.
+	// AfterMisses, if set, is called once some reads have begun to wait, so that what they made the cache send can leave together.
+	AfterMisses func()
+	// Loop, if set, is the node's own, on which most waiting reads get their answers. It must outlast the server.
 	Loop *reactor.Loop
 	// Forward serves the keys of a multi-get that other nodes hold. Without it they are an error.
 	Forward Forward
@@ -144,6 +144,9 @@ func New(options Options) *Server {
 	if options.Meter == nil {
 		options.Meter = new(meter.Meter)
 	}
+	if options.AfterMisses == nil {
+		options.AfterMisses = func() {}
+	}
 	if options.Auth == nil {
 		options.Auth = config.Auth{}
 	}
@@ -162,7 +165,7 @@ func New(options Options) *Server {
 		options:   options,
 		commands:  commandTable(),
 		wallClock: time.Now,
-		loops:     newLoops(options.Loop),
+		loops:     newLoops(options.Loop, runtime.GOMAXPROCS(0)),
 		links:     make(map[*connection]link),
 		passwords: make(map[*connection]string),
 	}

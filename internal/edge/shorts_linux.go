@@ -62,6 +62,7 @@ func (b *shorts) run() {
 		one.link.held = false
 		one.link.stepAt(now, b.inputs[one.start:one.end:one.end])
 		one.link.connection.sharedBatch = nil
+		one.link.mu.Unlock()
 	}
 	clear(b.held)
 	b.held, b.inputs = b.held[:0], b.inputs[:0]

@@ -122,7 +122,7 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 		Size: protocol.Message.Size, Shared: protocol.Message.Shared, Payload: protocol.Message.Payload, Patience: protocol.Message.Patience,
 		Overtakes: protocol.Message.Overtakes, Logger: logger,
 	})
-	n.cache = cache.New(cache.Options{Self: n.id, Memory: n.memory, Board: shared.Board, Seed: rand.Uint64(), Send: n.send, Lose: n.logLoss})
+	n.cache = cache.New(cache.Options{Self: n.id, Memory: n.memory, Board: shared.Board, Seed: rand.Uint64(), Send: n.send, Lose: n.logLoss, Relay: n.relayMisses})
 	defer n.mesh.Close()
 	serve(n.mesh.Serve, listeners[1])
 
@@ -149,7 +149,7 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 	forwarder := forward.New(forward.Options{Addr: cfg.Advertise, Topology: n.placement.Load, Config: n.config})
 	defer forwarder.Close()
 	n.edge = edge.New(edge.Options{
-		Cache: reader{n.cache, n.ticker}, Loop: loop, Self: cfg.Name, Topology: n.placement.Load, Forward: forwarder.Read, Heard: n.serves, LostKeepers: n.cache.LostKeepers, AfterBatch: n.mesh.Flush,
+		Cache: reader{n.cache, n.ticker}, Loop: loop, Self: cfg.Name, Topology: n.placement.Load, Forward: forwarder.Read, Heard: n.serves, LostKeepers: n.cache.LostKeepers, AfterMisses: n.sendMisses,
 		Cluster: func() *placement.Cluster { return n.cluster.View().Cluster },
 		Split:   n.cache.Split, Primaries: n.cache.Primaries,
 		ShardOf: n.cache.ShardOf,

@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -80,6 +82,28 @@ type reader struct {
 func (r reader) Await(now clock.Instant, read *cache.Read, deadline clock.Instant, caller cache.Caller) {
 	r.Cache.Await(now, read, deadline, caller)
 	r.ticker.hasten()
+}
+
+// relayMisses has the node's loop take over the misses that found their shard locked.
+func (n *node) relayMisses() {
+	n.loop.Soon(func() {
+		n.cache.AwaitRelayed(clock.Now)
+		n.ticker.hasten()
+		n.mesh.Flush()
+	})
+}
+
+var trialPost, trialFlush = strings.Contains(os.Getenv("FRESHET_TRIAL"), "p"), strings.Contains(os.Getenv("FRESHET_TRIAL"), "f")
+
+func (n *node) sendMisses() {
+	switch {
+	case trialPost:
+		n.loop.Soon(n.mesh.Flush)
+	case trialFlush:
+		n.mesh.Flush()
+	default:
+		n.mesh.FlushSmall()
+	}
 }
 
 func (n *node) doChores(ctx context.Context) {

@@ -92,6 +92,13 @@ func (l *Loop) Soon(job func()) {
 	}
 }
 
+// Asleep reports whether a Post would have to wake the loop's thread.
+func (l *Loop) Asleep() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.wakeBy != 0
+}
+
 // Busy returns how long the loop has been awake so far.
 func (l *Loop) Busy() time.Duration { return time.Duration(l.busy.Load()) }
 
@@ -103,6 +110,9 @@ var started atomic.Int32
 
 // anySwampedUntil is the last swampedUntil of any of them.
 var anySwampedUntil atomic.Int64
+
+// AnySwamped reports whether one of the process's loops is.
+func AnySwamped() bool { return readClock() < instant(anySwampedUntil.Load()) }
 
 // crowded reports whether the loops could take every processor.
 func (l *Loop) crowded() bool { return started.Load() >= l.processors }

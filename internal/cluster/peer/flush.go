@@ -97,23 +97,28 @@ func (m *Mesh[M]) flushLate() {
 // at the queue and the outlet again after it has let go.
 func (l *link[M]) flush() {
 	for range flushRounds {
-		if l.queue.size() == 0 || !l.writing.TryLock() {
+		if l.queue.size() == 0 || !l.writeOldest() {
 			return
-		}
-		out := l.out
-		// A batch at a time, so that what a slow socket cannot take stays in the bounded queue.
-		if out.ready() {
-			if batch := l.queue.take(); batch.messages != nil {
-				out.write(batch)
-				l.spoke = true
-			}
-		}
-		l.writing.Unlock()
-		if !out.ready() {
-			return // a new connection, or the end of the backlog, leads to another flush
 		}
 	}
 	l.wake()
+}
+
+// writeOldest writes one batch, so that what a slow socket cannot take stays in the bounded queue. It reports whether the
+// caller may write another. If not, the link's holder, a new connection or the end of the backlog leads to another flush.
+func (l *link[M]) writeOldest() bool {
+	if !l.writing.TryLock() {
+		return false
+	}
+	out := l.out
+	if out.ready() {
+		if batch := l.queue.take(); batch.messages != nil {
+			out.write(batch)
+			l.spoke = true
+		}
+	}
+	l.writing.Unlock()
+	return out.ready()
 }
 
 func (l *link[M]) wake() { wake.Up(l.ready) }

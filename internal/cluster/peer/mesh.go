@@ -84,6 +84,8 @@ type Mesh[M any] struct {
 	// urgent links wait for Flush, and late ones for lateTimer.
 	urgent, late dirty[M]
 	lateTimer    lateTimer
+	// flushPosted says that FlushSmall has asked the loop for a Flush.
+	flushPosted atomic.Bool
 
 	mu      sync.Mutex
 	senders map[placement.NodeID]*sender
