@@ -109,6 +109,8 @@ type result struct {
 	// cost is the server's CPU time for a hit, and rate its hits a second.
 	cost time.Duration
 	rate float64
+	// wakeUps is how often a second one of its threads was put on a processor.
+	wakeUps float64
 	// p50 and p99 are of a batch, from when it was due.
 	p50, p99 time.Duration
 }
@@ -116,13 +118,13 @@ type result struct {
 // measure times a server while some generator adds to hits. A fifth as long again goes before, uncounted.
 func measure(s *server, length time.Duration, hits *atomic.Int64) result {
 	time.Sleep(length / 5)
-	began, cpu, before := time.Now(), cpuTime(s.pid), hits.Load()
+	began, used, before := time.Now(), usageOf(s.pid), hits.Load()
 	time.Sleep(length)
-	count := hits.Load() - before
+	seconds, now, count := time.Since(began).Seconds(), usageOf(s.pid), hits.Load()-before
 	if count == 0 {
 		check(errors.New(s.name + " answered nothing"))
 	}
-	return result{cost: (cpuTime(s.pid) - cpu) / time.Duration(count), rate: float64(count) / time.Since(began).Seconds()}
+	return result{cost: (now.cpu - used.cpu) / time.Duration(count), rate: float64(count) / seconds, wakeUps: float64(now.turns-used.turns) / seconds}
 }
 
 // saturate keeps one batch in flight on each of a dozen connections for each thread.
@@ -207,12 +209,18 @@ func pace(s *server, ids []rowID, batch, rate int, length time.Duration) result 
 	return r
 }
 
-// cpuTime adds up that of a process's threads, to the nanosecond.
-func cpuTime(pid int) (total time.Duration) {
+// usage is what the scheduler has given a process's threads.
+type usage struct {
+	cpu   time.Duration
+	turns int
+}
+
+func usageOf(pid int) (total usage) {
 	for _, path := range must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", pid))) {
-		var ran time.Duration
-		must(fmt.Sscan(string(must(os.ReadFile(path))), &ran))
-		total += ran
+		var ran, queued time.Duration
+		var turns int
+		must(fmt.Sscan(string(must(os.ReadFile(path))), &ran, &queued, &turns))
+		total.cpu, total.turns = total.cpu+ran, total.turns+turns
 	}
 	return total
 }

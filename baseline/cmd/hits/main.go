@@ -130,7 +130,7 @@ func compareCosts(servers []*server, ids []rowID, threads int) {
 		report(fmt.Sprintf("Saturated, in batches of %d", batch), ways, results, costColumn, rateColumn)
 	}
 	results := inTurns(ways, func(s *server) result { return pace(s, ids, pacedBatch, pacedRate, *turn) })
-	report(fmt.Sprintf("%d a second, in batches of %d", pacedRate, pacedBatch), ways, results, costColumn, p50Column, p99Column)
+	report(fmt.Sprintf("%d a second, in batches of %d", pacedRate, pacedBatch), ways, results, costColumn, wakeColumn, p50Column, p99Column)
 }
 
 func compareTails(servers []*server, ids []rowID, _ int) {
@@ -140,7 +140,7 @@ func compareTails(servers []*server, ids []rowID, _ int) {
 		}
 		return pace(s, ids, pacedBatch, pacedRate, 3**turn)
 	})
-	report("The same rate, and Freshet beside its feed", servers, results, costColumn, p50Column, p99Column)
+	report("The same rate, and Freshet beside its feed", servers, results, costColumn, wakeColumn, p50Column, p99Column)
 	results = inTurns(servers, func(s *server) result { return pace(s, ids, 1, 100, 3**turn) })
 	report("Lone reads, 100 a second", servers, results, p50Column)
 }
@@ -166,6 +166,7 @@ func microseconds(d time.Duration) float64 { return float64(d) / float64(time.Mi
 var (
 	costColumn = column{"CPU µs a hit", func(r result) float64 { return microseconds(r.cost) }}
 	rateColumn = column{"million a second", func(r result) float64 { return r.rate / 1e6 }}
+	wakeColumn = column{"wake-ups a second", func(r result) float64 { return r.wakeUps }}
 	p50Column  = column{"p50 µs", func(r result) float64 { return microseconds(r.p50) }}
 	p99Column  = column{"p99 µs", func(r result) float64 { return microseconds(r.p99) }}
 )
@@ -188,7 +189,11 @@ func report(title string, servers []*server, results [][]result, columns ...colu
 			slices.Sort(figures)
 			median := figures[len(figures)/2]
 			first[j] = cmp.Or(first[j], median)
-			fmt.Fprintf(table, "\t%.2f (%.2f to %.2f)\t%.2f", median, figures[0], figures[len(figures)-1], median/first[j])
+			digits := 2
+			if first[j] >= 20 {
+				digits = 0
+			}
+			fmt.Fprintf(table, "\t%.*f (%.*f to %.*f)\t%.2f", digits, median, digits, figures[0], digits, figures[len(figures)-1], median/first[j])
 		}
 	}
 	fmt.Fprintln(table)
