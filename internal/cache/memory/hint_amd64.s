@@ -10,14 +10,3 @@ next:
 	DECQ CX
 	JG   next
 	RET
-
-// func hintFar(first *byte, lines int)
-TEXT ·hintFar(SB), NOSPLIT, $0-16
-	MOVQ first+0(FP), AX
-	MOVQ lines+8(FP), CX
-next:
-	PREFETCHT1 (AX)
-	ADDQ $64, AX
-	DECQ CX
-	JG   next
-	RET

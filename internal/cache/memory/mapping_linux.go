@@ -11,8 +11,6 @@ import (
 // keepPagesSmall matters on a system that gives huge pages unasked.
 func keepPagesSmall(memory []byte) { _ = unix.Madvise(memory, unix.MADV_NOHUGEPAGE) }
 
-func advise(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
-
 // mergePages changes no contents, and is only advice. Kernels before 6.1 act on it in their own time.
 func mergePages(memory []byte) {
 	if hugePagesAllowed() {

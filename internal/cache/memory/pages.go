@@ -25,13 +25,8 @@ func (p *partition) enlargePages() {
 		used = len(p.memory)
 	}
 	for ; p.huge+hugePageBytes <= used; p.huge += hugePageBytes {
-		if p.huge == 0 && hugeAhead {
-			advise(p.memory[hugePageBytes:])
-		}
-		if p.huge == 0 || !hugeAhead {
-			p.merger.add(merge{p, p.memory[p.huge:][:hugePageBytes]})
-		}
-		if shared := p.control != &p.own; (shared || hugeIndex) && p.huge == (pagesBeforeIndex-1)*hugePageBytes {
+		p.merger.add(merge{p, p.memory[p.huge:][:hugePageBytes]})
+		if shared := p.control != &p.own; shared && p.huge == (pagesBeforeIndex-1)*hugePageBytes {
 			p.merger.add(merge{p, p.indexPage()})
 		}
 	}

@@ -16,7 +16,6 @@ type guess struct {
 	partition *partition
 	hash      hash
 	slot      int
-	at int
 }
 
 // Batch is keys that one goroutine expects to look up in one store, in order. Their lookups wait for
@@ -52,11 +51,8 @@ func (s *Memory) Prefetch(keys []string) {
 //go:norace
 func (s *Memory) prefetch(keys [][]byte, into []guess) []guess {
 	group := into[:min(len(keys), len(into))]
-	if small {
- group = group[:min(len(group), 16)] }
 	for i := range group {
 		g := &group[i]
-		g.at = 0
 		g.partition, g.hash = s.locate(keys[i])
 		hintRead((*byte)(unsafe.Pointer(g.partition)), partitionHotLines)
 	}
@@ -69,16 +65,6 @@ func (s *Memory) prefetch(keys [][]byte, into []guess) []guess {
 	for i := range group {
 		group[i].partition.hintLikely(&group[i])
 	}
-	if exact {
-		for i := range group {
-			if g := &group[i]; g.at != 0 && g.at+4096 < len(g.partition.memory) {
-				m := g.partition.memory[g.at:]
-				if n := (g.at%64+min(record(m).size(), 2048)+63)/64 - 4; n > 0 {
-					hintRow(&m[256], n)
-				}
-			}
-		}
-	}
 	return group
 }
 
@@ -90,12 +76,7 @@ func (p *partition) hintLikely(g *guess) {
 	for range prefetchProbes {
 		if c := index[g.slot&(len(index)-1)]; c.matches(g.hash) {
 			at := min(c.offset(), len(p.memory)-1) // a growing index holds anything at first
-			if exact {
-				g.at = at
-				hintRow(&p.memory[at], 4)
-				return
-			}
-			hintRow(&p.memory[at], (at%cacheLine+int(min(p.reach.Load(), maxPrefetchBytes))+cacheLine-1)/cacheLine)
+			hintRead(&p.memory[at], (at%cacheLine+int(min(p.reach.Load(), maxPrefetchBytes))+cacheLine-1)/cacheLine)
 			return
 		}
 		g.slot++
