@@ -1,15 +1,10 @@
 package edge
 
-import "os"
-import "strings"
-
-var trialShared, trialWake = strings.Contains(os.Getenv("FRESHET_TRIAL"), "s"), strings.Contains(os.Getenv("FRESHET_TRIAL"), "w")
-
 // mailArrived has the answers to the link's waiting reads sent, if it can by a thread that is awake. They mostly come
 // on the node's own loop, and to wake the link's would cost more time than the write does.
 func (l *loopLink) mailArrived() {
 	on, home := l.loop.Load(), l.connection.server.options.Loop
-	if home != nil && on.Asleep() && !home.Asleep() && !home.Swamped() && !trialWake {
+	if home != nil && on.Asleep() && !home.Asleep() && !home.Swamped() {
 		home.Post(l.deliver)
 	} else {
 		l.wake()

@@ -16,6 +16,8 @@ const (
 	crowdedShare = 0.7
 	calmShare    = 0.4
 	calmFor      = time.Second
+	// lingerTime is how long an idle loop keeps its processor, with which it answers a lone read sooner.
+	lingerTime = 100 * time.Millisecond
 )
 
 // loops serves clients from as few threads as can keep up, because connections that share a thread share its
@@ -47,7 +49,7 @@ type loop struct {
 // a short sleep. If no other is left, clients share the node's loop.
 func newLoops(home *reactor.Loop, processors int) *loops {
 	spare := processors - 2
-	if (spare < 1 || trialShared) && home != nil {
+	if spare < 1 && home != nil {
 		return &loops{started: []*loop{{Loop: home, borrowed: true, input: make([]byte, readBytes)}}, active: 1, limit: 1}
 	}
 	return &loops{limit: min(max(spare, 1), maxLoops)}
@@ -93,7 +95,7 @@ func (p *loops) next() *loop {
 
 func (p *loops) activate(count int) error {
 	for len(p.started) < count {
-		l, err := reactor.Start()
+		l, err := reactor.StartLingering(lingerTime)
 		if err != nil {
 			return err
 		}

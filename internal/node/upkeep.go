@@ -2,8 +2,6 @@ package node
 
 import (
 	"context"
-	"os"
-	"strings"
 	"sync"
 	"time"
 
@@ -91,19 +89,6 @@ func (n *node) relayMisses() {
 		n.ticker.hasten()
 		n.mesh.Flush()
 	})
-}
-
-var trialPost, trialFlush = strings.Contains(os.Getenv("FRESHET_TRIAL"), "p"), strings.Contains(os.Getenv("FRESHET_TRIAL"), "f")
-
-func (n *node) sendMisses() {
-	switch {
-	case trialPost:
-		n.loop.Soon(n.mesh.Flush)
-	case trialFlush:
-		n.mesh.Flush()
-	default:
-		n.mesh.FlushSmall()
-	}
 }
 
 func (n *node) doChores(ctx context.Context) {

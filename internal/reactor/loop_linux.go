@@ -9,8 +9,8 @@ import (
 
 const (
 	laterTime = time.Millisecond
-	// A loop that has slept for idleAfter gives its processor back to the runtime.
-	idleAfter = 5 * time.Millisecond
+	// A loop sleeps on its processor for longestNap at a time. The runtime would take one that slept for 10 ms for a hog.
+	longestNap = 5 * time.Millisecond
 	// After a round as long as longRound, tasks wait for their sockets by themselves for reliefTime.
 	// A probe that is read a round late shortens every permit by as much, so a loop that is swamped
 	// by misses would never get the fills that end them. That relief costs twice the CPU time, so the round must come
@@ -35,6 +35,7 @@ type Loop struct {
 	*poller
 	// processors is how many the process has.
 	processors int32
+	linger     time.Duration
 	done       chan struct{}
 	// busy adds up the time spent awake.
 	busy atomic.Int64
@@ -56,12 +57,15 @@ type Loop struct {
 }
 
 // Start returns a running loop, which must be closed.
-func Start() (*Loop, error) {
+func Start() (*Loop, error) { return StartLingering(longestNap) }
+
+// StartLingering is Start for a loop that gives its processor back to the runtime only when it has been idle for so long.
+func StartLingering(linger time.Duration) (*Loop, error) {
 	p, err := newPoller()
 	if err != nil {
 		return nil, err
 	}
-	l := &Loop{poller: p, processors: int32(runtime.GOMAXPROCS(0)), done: make(chan struct{}), woke: readClock()}
+	l := &Loop{poller: p, linger: linger, processors: int32(runtime.GOMAXPROCS(0)), done: make(chan struct{}), woke: readClock()}
 	go l.run()
 	return l, nil
 }
@@ -136,20 +140,25 @@ func (l *Loop) run() {
 	defer l.close()
 	started.Add(1)
 	defer started.Add(-1)
-	for idle := true; ; {
+	for idle := l.linger; ; {
 		now := readClock()
 		l.endRound(now)
 		timeout, ok := l.beginSleep(now)
 		if !ok {
 			return
 		}
-		if timeout > 0 && (idle || l.processorWanted(now)) {
+		if timeout > 0 && (idle >= l.linger || l.processorWanted(now)) {
 			l.park(timeout)
 			l.yielded, timeout = readClock(), 0
 		}
-		ready := l.sleep(min(timeout, idleAfter))
+		ready := l.sleep(min(timeout, longestNap))
 		l.woke = readClock()
-		idle = l.woke-now >= idleAfter
+		// Naps add up only while each runs its full length. Any other sleep had some work at its end.
+		if slept := l.woke - now; slept >= longestNap && !ready.clients {
+			idle += slept
+		} else {
+			idle = slept
+		}
 		l.round(ready)
 		l.yield()
 	}
