@@ -1,0 +1,2 @@
+package memory
+var Ahead, First, Lock, NoCount int
