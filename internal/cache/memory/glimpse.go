@@ -51,12 +51,6 @@ func (s *Memory) GlimpseNext(b *Batch, key []byte, g *Glimpse) bool {
 	}
 	if len(b.ahead) == 0 {
 		b.ahead = s.prefetch(b.keys, b.guesses[:])
-		for i := range min(Ahead, len(b.ahead)) {
-			b.ahead[i].hintRest()
-		}
-	}
-	if Ahead > 0 && Ahead < len(b.ahead) {
-		b.ahead[Ahead].hintRest()
 	}
 	p, slot := b.ahead[0].partition, b.ahead[0].slot
 	b.keys, b.ahead = b.keys[1:], b.ahead[1:]
@@ -96,8 +90,6 @@ func (g *Glimpse) AppendRow(to []byte) []byte {
 // CountGlimpsed is Ref.CountUse for an entry of a batch. Only the order of magnitude of a count matters,
 // so a busy entry is counted now and then, by as much more, and its other readers write nothing.
 func (s *Memory) CountGlimpsed(b *Batch, g *Glimpse) (news bool) {
-	if NoCount > 0 {
-return false}
 	now := s.now()
 	uses := g.usage.stride(now)
 	if b.dice = b.dice*1664525 + 1013904223; b.dice>>16&(uses-1) != 0 {

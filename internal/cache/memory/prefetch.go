@@ -16,7 +16,6 @@ type guess struct {
 	partition *partition
 	hash      hash
 	slot      int
-	at int
 }
 
 // Batch is keys that one goroutine expects to look up in one store, in order. Their lookups wait for
@@ -54,9 +53,8 @@ func (s *Memory) prefetch(keys [][]byte, into []guess) []guess {
 	group := into[:min(len(keys), len(into))]
 	for i := range group {
 		g := &group[i]
-		g.at = 0
 		g.partition, g.hash = s.locate(keys[i])
-		hintRead((*byte)(unsafe.Add(unsafe.Pointer(g.partition), Lock*64)), partitionHotLines)
+		hintRead((*byte)(unsafe.Pointer(g.partition)), partitionHotLines)
 	}
 	for i := range group {
 		g := &group[i]
@@ -78,23 +76,10 @@ func (p *partition) hintLikely(g *guess) {
 	for range prefetchProbes {
 		if c := index[g.slot&(len(index)-1)]; c.matches(g.hash) {
 			at := min(c.offset(), len(p.memory)-1) // a growing index holds anything at first
-			if g.at = at; Ahead > 0 {
-				hintRead(&p.memory[at], First)
-				return
-			}
 			hintRead(&p.memory[at], (at%cacheLine+int(min(p.reach.Load(), maxPrefetchBytes))+cacheLine-1)/cacheLine)
 			return
 		}
 		g.slot++
-	}
-}
-
-func (g *guess) hintRest() {
-	if g.at != 0 && g.at+4096 < len(g.partition.memory) {
-		m := g.partition.memory[g.at:]
-		if n := (g.at%64+min(record(m).size(), 2048)+63)/64 - First; n > 0 {
-			hintRead(&m[First*64], n)
-		}
 	}
 }
 

@@ -1,2 +1,0 @@
-package memory
-var Ahead, First, Lock, NoCount int
