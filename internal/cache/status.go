@@ -82,6 +82,15 @@ func (s *shard) status(now clock.Instant) ShardStatus {
 	return status
 }
 
+// OldestHorizon returns the horizon of the stalest shard. It takes no lock.
+func (c *Cache) OldestHorizon() clock.Instant {
+	oldest, l := clock.Never, c.knowledge.Layout()
+	for id := range keyspace.Shard(len(l.Shards)) {
+		oldest = min(oldest, l.View(id).Horizon)
+	}
+	return oldest
+}
+
 // Serving reports whether every shard can be served from memory and has a guard for its misses.
 func (c *Cache) Serving(now clock.Instant) bool {
 	for _, status := range c.Status(now) {

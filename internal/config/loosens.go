@@ -83,7 +83,9 @@ func (s Shard) overlooks(number int, other Shard) (lacking []Safeguard) {
 
 // Awaits reports whether the shard has a member's database in service.
 func (s Shard) Awaits(member Member) bool {
-	return slices.ContainsFunc(s.Members, func(m Member) bool { return !m.Out && m.database() == member.database() })
+	// Every node asks this of every member each second, so the usual case parses no URL.
+	return slices.ContainsFunc(s.Members, func(m Member) bool { return !m.Out && m.URL == member.URL }) ||
+		slices.ContainsFunc(s.Members, func(m Member) bool { return !m.Out && m.database() == member.database() })
 }
 
 // SameButForMembers reports whether two descriptions differ at most in the shards' members, acks and interlock.

@@ -146,6 +146,12 @@ func (n *node) compareEdition(now clock.Instant, theirs protocol.Edition) {
 
 // send is Mesh.Send, under the node's edition.
 func (n *node) send(to placement.NodeID, message protocol.Message) {
+	if n.rig != nil {
+		var goes bool
+		if message, goes = n.rig.Sends(to, message); !goes {
+			return
+		}
+	}
 	if why := n.editions.refusal(); why == "" || void(&message, n.id, why) {
 		message.Edition = n.edition()
 		n.mesh.Send(to, message)

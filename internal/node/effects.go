@@ -90,7 +90,7 @@ func (r *runner) OpenStream(id keeper.StreamID, member int) {
 	r.goTask(func(task *reactor.Task) {
 		r.do(func(clock.Instant) { sink.task = task })
 		target.Loop = task
-		err := stream.Run(ctx, target, sink)
+		err := r.node.runStream(ctx, target, sink)
 		if ctx.Err() != nil {
 			sink.logger.Info("stream closed")
 		} else if last := r.streamFailure.Swap(new(err.Error())); last == nil || *last != err.Error() {

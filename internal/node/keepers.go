@@ -57,6 +57,9 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 		cfg.Record, cfg.FormerLists = view.Records[shard], view.FormerLists[shard]
 		cfg.Sole = n.config.Load().Etcd == nil
 		beCautious(&cfg, view)
+		if n.rig != nil && !n.rig.Keeps(view.Map, &cfg) {
+			continue
+		}
 		r := before[shard]
 		switch {
 		// A keeper that is left with none of the shard's databases would feed another's rows until its turn.

@@ -39,6 +39,10 @@ type loginRefusal struct {
 
 // tryLogins runs until the node is active.
 func (n *node) tryLogins(ctx context.Context) {
+	if n.rig != nil {
+		n.login.note(nil, nil)
+		return
+	}
 	accepted := map[keyspace.Shard]bool{}
 	for n.config.Load().Etcd != nil && !n.active(n.cluster.View().Map) {
 		cfg := n.config.Load()

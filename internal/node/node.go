@@ -44,6 +44,7 @@ type node struct {
 	config  *config.Live
 	logger  *slog.Logger
 	started clock.Instant
+	rig     Rig
 
 	loop      *reactor.Loop
 	memory    *memory.Memory
@@ -72,6 +73,10 @@ type node struct {
 
 // Run serves until ctx ends, then hands its slots and shards over and returns.
 func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
+	return run(ctx, cfg, logger, nil)
+}
+
+func run(ctx context.Context, cfg *config.Node, logger *slog.Logger, rig Rig) error {
 	// A reload that is asked for while the node is joining is done once it has joined.
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
@@ -113,7 +118,7 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 		return err
 	}
 	n := &node{id: placement.NodeID(cfg.Name), config: config.NewLive(cfg), logger: logger, started: clock.Now(),
-		memory: shared.Memory, shared: shared, loop: loop, dataDir: dataDir}
+		memory: shared.Memory, shared: shared, loop: loop, dataDir: dataDir, rig: rig}
 	defer n.memory.Close()
 	defer loop.Close()
 	n.ticker, n.keepers.standIns = newTicker(n), map[keyspace.Shard]standIn{}
@@ -124,6 +129,7 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 	})
 	n.cache = cache.New(cache.Options{Self: n.id, Memory: n.memory, Board: shared.Board, Seed: rand.Uint64(), Send: n.send, Lose: n.logLoss, Relay: n.relayMisses})
 	defer n.mesh.Close()
+	n.beginRig()
 	serve(n.mesh.Serve, listeners[1])
 
 	var joining waiting
@@ -195,7 +201,7 @@ func (n *node) leave(ctx context.Context) {
 func (n *node) receive(from placement.NodeID, batch []protocol.Message) {
 	now, accepted := clock.Now(), 0
 	for i := range batch {
-		if n.accept(now, from, &batch[i]) {
+		if n.accept(now, from, &batch[i]) && (n.rig == nil || n.rig.Takes(from, &batch[i])) {
 			batch[accepted] = batch[i]
 			accepted++
 		}

@@ -78,7 +78,7 @@ func startRunner(n *node, view *cluster.View, cfg keeper.Config) *runner {
 		Targets: targets, ApplicationName: "freshet:" + string(n.id) + ":fill", Logins: n.cluster.Logins,
 	})
 	r.probed, r.queries = map[int]postgres.Identity{}, queries{}
-	r.keeper = keeper.New(clock.Now(), cfg, rand.Uint64(), r)
+	r.keeper = keeper.New(clock.Now(), cfg, rand.Uint64(), r.effects())
 	for member := range cfg.Spec.Members {
 		requests := newRequests()
 		r.probes = append(r.probes, requests)

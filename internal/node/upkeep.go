@@ -111,7 +111,9 @@ func (n *node) doChores(ctx context.Context) {
 			n.keepers.review(n, now)
 			n.makeUpForLosses(now)
 			ownership = n.watchBuckets(ownership)
-			if !settled && n.cache.Warm() {
+			if n.rig != nil {
+				settled = true // Its keepers may wait for all nodes to be active.
+			} else if !settled && n.cache.Warm() {
 				settled = now.Sub(changedAt) > readyPatience || n.keepers.feeding() && n.cache.Serving(now)
 			}
 			if settled && (n.active(view.Map) || n.unwelcome(view.Map) == "") {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"strconv"
 
 	"golang.org/x/sys/unix"
 )
@@ -35,16 +36,32 @@ func (s Set) Confine(start func() error) error {
 	if err != nil {
 		return err
 	}
-	if err := s.moveThread(); err != nil {
+	if err := s.move(0); err != nil {
 		return err
 	}
-	return errors.Join(start(), before.moveThread())
+	return errors.Join(start(), before.move(0))
 }
 
-func (s Set) moveThread() error {
+// move takes zero for the calling thread.
+func (s Set) move(thread int) error {
 	var mask unix.CPUSet
 	for _, cpu := range s {
 		mask.Set(cpu)
 	}
-	return os.NewSyscallError("sched_setaffinity", unix.SchedSetaffinity(0, &mask))
+	return os.NewSyscallError("sched_setaffinity", unix.SchedSetaffinity(thread, &mask))
+}
+
+// Move gives the set to all threads of this process.
+func (s Set) Move() error {
+	threads, err := os.ReadDir("/proc/self/task")
+	if err != nil {
+		return err
+	}
+	for _, thread := range threads {
+		id, _ := strconv.Atoi(thread.Name())
+		if err := s.move(id); err != nil && !errors.Is(err, unix.ESRCH) {
+			return err
+		}
+	}
+	return nil
 }

@@ -1,0 +1,127 @@
+//go:build linux
+
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/freshet/freshet/internal/edge/wire"
+	"github.com/freshet/freshet/internal/reactor"
+)
+
+// clients are the whole node's. They speak the Go client's protocol, and leave its own costs out.
+type clients struct {
+	threads []*thread
+	// rate is the reads of active rows a second, as the bits of a float64.
+	rate    atomic.Uint64
+	stopped atomic.Bool
+	running sync.WaitGroup
+	failed  chan error
+	wrong   atomic.Pointer[string]
+	// connectedIn is how long it took for all to be connected.
+	connectedIn time.Duration
+}
+
+// tally is what clients have seen.
+type tally struct {
+	// answered reads had a row. Of those, waited were no hits and wrong failed the check.
+	answered, waited, wrong, refused int64
+	// hits and waits have latencies in microseconds, from when a read was due.
+	hits, waits *hdrhistogram.Histogram
+}
+
+func newTally() tally {
+	const longest = 60_000_000
+	return tally{hits: hdrhistogram.New(1, longest, 2), waits: hdrhistogram.New(1, longest, 2)}
+}
+
+// connect makes all connections at once.
+func connect(c *cluster) (*clients, error) {
+	cs, began := &clients{failed: make(chan error, c.Threads)}, time.Now()
+	sockets := make([]int, c.Clients)
+	var dialing errgroup.Group
+	for i := range sockets {
+		dialing.Go(func() (err error) {
+			sockets[i], err = dial(c.addr)
+			return err
+		})
+	}
+	if err := dialing.Wait(); err != nil {
+		return nil, fmt.Errorf("connect a client: %w", err)
+	}
+	cs.connectedIn = time.Since(began)
+	for i := range c.Threads {
+		t, err := newThread(c, cs, i, sockets[i*c.Clients/c.Threads:(i+1)*c.Clients/c.Threads])
+		if err != nil {
+			cs.close()
+			return nil, err
+		}
+		cs.threads = append(cs.threads, t)
+		cs.running.Go(func() {
+			if err := t.run(); err != nil {
+				cs.failed <- fmt.Errorf("a client failed: %w", err)
+			}
+		})
+	}
+	return cs, nil
+}
+
+func dial(addr string) (socket int, err error) {
+	conn, err := net.DialTimeout("tcp", addr, patience)
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close()
+	reply := make([]byte, len(wire.Reply))
+	_, err = conn.Write(wire.AppendUpgrade(nil, ""))
+	if err = errors.Join(err, conn.SetDeadline(time.Now().Add(patience))); err == nil {
+		_, err = io.ReadFull(conn, reply)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if string(reply) != wire.Reply {
+		return 0, fmt.Errorf("the node replied %q", reply)
+	}
+	return reactor.Steal(conn)
+}
+
+func (cs *clients) setRate(reads float64) { cs.rate.Store(math.Float64bits(reads)) }
+
+// take returns the tally since the last call.
+func (cs *clients) take() tally {
+	sum := newTally()
+	for _, t := range cs.threads {
+		next := newTally()
+		t.mu.Lock()
+		part := t.tally
+		t.tally = next
+		t.mu.Unlock()
+		sum.answered, sum.waited, sum.wrong, sum.refused = sum.answered+part.answered, sum.waited+part.waited, sum.wrong+part.wrong, sum.refused+part.refused
+		sum.hits.Merge(part.hits)
+		sum.waits.Merge(part.waits)
+	}
+	return sum
+}
+
+func (cs *clients) firstWrong() string {
+	if first := cs.wrong.Load(); first != nil {
+		return *first
+	}
+	return ""
+}
+
+func (cs *clients) close() {
+	cs.stopped.Store(true)
+	cs.running.Wait()
+}
