@@ -60,6 +60,7 @@ func start(ctx context.Context, o Options) (_ *cluster, err error) {
 	if c.world, err = openWorld(c.dir.world()); err != nil {
 		return nil, err
 	}
+	c.world.head.Store(int64(logStart))
 	c.writers = &writers{world: c.world}
 	if err := c.startNodes(ctx); err != nil {
 		return nil, err
@@ -222,16 +223,19 @@ func (c *cluster) load(ctx context.Context) error {
 		}
 	}
 	step := max(1, commit(float64(stepRows*c.Nodes)/(share*float64(loadRows*c.Shards))))
-	for {
-		moved := clock.Now()
-		if err := c.await(ctx, "the whole node to follow all shards", func() bool { return clock.Instant(c.world.horizon.Load()) > moved }); err != nil {
-			return err
-		}
-		if c.world.latest() == c.store.loaded {
-			return nil
-		}
-		c.world.head.Store(int64(min(c.world.latest()+step, c.store.loaded)))
+	moved := clock.Now()
+	followed := func() bool { return clock.Instant(c.world.horizon.Load()) > moved }
+	err := c.await(ctx, "the whole node to follow all shards", func() bool {
+		c.world.head.Add(1) // A keeper trusts a replica only once it has seen the log move.
+		return followed()
+	})
+	for next := commit(0); err == nil && next < c.store.loaded; {
+		next = min(next+step, c.store.loaded)
+		c.world.head.Store(int64(next))
+		moved = clock.Now()
+		err = c.await(ctx, "the whole node to take the rows", followed)
 	}
+	return err
 }
 
 func (c *cluster) await(ctx context.Context, what string, done func() bool) error {

@@ -44,6 +44,9 @@ type Options struct {
 	Memory        string
 	// Keeper says that the whole node keeps its share of the shards.
 	Keeper bool
+	// Partners gives the other shards their second keepers too, whose answers to its polls are a tenth of the whole node's reports.
+	// It is off by default because it nearly doubles the hollow nodes' work. Turn it on with 32 idle cores; see journal/tenfold.md.
+	Partners bool
 
 	// Rows, Changes and Misses are the whole cluster's.
 	Rows            int64
@@ -96,6 +99,7 @@ func main() {
 	flag.StringVar(&o.Copies, "copies", o.Copies, "the nodes' setting")
 	flag.StringVar(&o.Memory, "memory", o.Memory, "the nodes' setting")
 	flag.BoolVar(&o.Keeper, "keeper", o.Keeper, "the whole node keeps its share of the shards")
+	flag.BoolVar(&o.Partners, "partners", o.Partners, "the shards that it does not keep have two keepers as well")
 	flag.Int64Var(&o.Rows, "rows", o.Rows, "active rows of all shards")
 	flag.Float64Var(&o.Changes, "changes", o.Changes, "commits a second of all shards")
 	flag.Float64Var(&o.Misses, "misses", o.Misses, "reads of cold keys a second, on all nodes")

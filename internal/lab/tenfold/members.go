@@ -97,9 +97,9 @@ func (m *members) probe(task *reactor.Task, member int, question origin.Question
 	at := head.end()
 	s := origin.Sample{
 		History: wal.History{System: wal.SystemID(m.shard) + 1, Timeline: 1}, Primary: member == 0, Started: booted, Booted: booted,
-		Resumed: commit(-1).end(), Clock: origin.ServerTime(time.Now().UnixMicro()), Connection: 1, Held: at, Replayed: at, After: at,
+		Resumed: (logStart - 1).end(), Clock: origin.ServerTime(time.Now().UnixMicro()), Connection: 1, Held: at, Replayed: at, After: at,
 		Locked: question.Locks, LockedAnew: question.Locks.Without(m.locked[member]),
-		Catalog: m.catalog, Ownership: m.ownership, NextXID: commit(0).xid(), SyncStandbys: m.names,
+		Catalog: m.catalog, Ownership: m.ownership, NextXID: logStart.xid(), SyncStandbys: m.names,
 	}
 	m.locked[member] = question.Locks
 	if s.Primary {
@@ -174,6 +174,7 @@ func (r *rig) Stream(ctx context.Context, target postgres.Target, sink stream.Si
 			task.Wait(roundTrip) // A real stream would wait for its socket.
 		}
 		for head := r.world.latest(); at < head && ctx.Err() == nil; {
+			at = max(at, min(head, 0))
 			commits, catalog := make([]origin.Commit, min(head-at, mostAtOnce)), sink.Catalog()
 			for i := range commits {
 				at++

@@ -103,6 +103,9 @@ func (r *rig) Keeps(m *placement.Map, cfg *keeper.Config) bool {
 	}
 	if !slices.Contains(m.UsualKeepers(cfg.Shard), wholeNode) {
 		cfg.Nodes = 2 // It hears only the whole node and its own.
+		if cfg.Rank > 0 && !r.Partners {
+			return false
+		}
 	}
 	return r.placed.Load() != nil && cfg.Rank < placement.Owners
 }

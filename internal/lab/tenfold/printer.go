@@ -29,7 +29,7 @@ func (p *printer) add(s stage, r result) {
 	fixed := func(digits int, value float64) string { return fmt.Sprintf("%.*f", digits, value) }
 	absorbed := "-"
 	if r.answered > 0 {
-		absorbed = fixed(2, 100*float64(r.answered-r.counts[fillsUsed])/float64(r.answered+r.refused)) + "%"
+		absorbed = fixed(2, 100*float64(r.answered-min(r.waited, r.counts[fillsUsed]))/float64(r.answered+r.refused)) + "%"
 	}
 	fmt.Fprintf(p.to, lineFormat, s.name, fixed(2, r.cores), fixed(2, r.rate(spun)/1e9), fmt.Sprint(r.oldest.Milliseconds(), "ms"),
 		fixed(0, r.rate(changesTaken)), fixed(0, r.rate(keysTaken)), fixed(0, r.rate(resultsTaken)), fixed(0, float64(r.answered)/r.seconds),

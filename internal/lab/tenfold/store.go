@@ -18,6 +18,9 @@ import (
 // and each later one writes one row. A row's version is the last of those that wrote it, or zero.
 type commit int64
 
+// logStart is where the log begins. From there to zero it has only other tables' commits.
+const logStart commit = -100_000
+
 // A rowID is a primary key. Modulo the shards it is the row's shard, and the quotient is its rank there, the busiest first.
 // Ranks past the active rows are cold: such rows exist, and are never loaded or written.
 type rowID int64
@@ -31,7 +34,7 @@ const (
 )
 
 func (c commit) end() wal.LSN        { return wal.LSN(1<<30 + 1024*c) }
-func (c commit) xid() origin.XID     { return origin.XID(1000 + c) }
+func (c commit) xid() origin.XID     { return origin.XID(1000 + c - logStart) }
 func (c commit) stamp() origin.Stamp { return origin.StampOf(c.end(), 1) }
 
 func (id rowID) appendKey(b []byte) []byte {
