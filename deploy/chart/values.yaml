@@ -11,6 +11,12 @@ replicas: 3
 # The node's user becomes its owner, so its name must begin with freshet.
 socketDirectory: /run/freshet
 
+# Where nodes save their rows, encrypted, in up to twice memoryMiB of disk. pod: an emptyDir, which outlasts a crash and a reboot.
+# machine: the hostPath rowsDirectory, which a later pod on that machine finds too. none: nowhere.
+savedRows: pod
+# The rule of socketDirectory holds here too.
+rowsDirectory: /var/lib/freshet
+
 # Each node's memory for rows, and what its container gets besides. A node needs 300 MB of that,
 # and the kernel's socket buffers and commands that you run in the pod count too.
 memoryMiB: 1024
@@ -23,7 +29,7 @@ secrets:
   auth: freshet
 
 # The nodes' file, as in docs/configuration.md. Add etcd, tables and shards.
-# The chart sets name, the addresses, memory and local.
+# The chart sets name, the addresses, memory, data_dir and local.
 # Helm reads no and off as false, and rounds numbers above 2^53, so quote such values of your columns.
 # Give a look-up's where as one text: where: '{status: [requested, riding]}'
 config:

@@ -87,3 +87,6 @@ func (c *Cache) EndLoad(id keyspace.Shard, saved *follow.Saved, whole bool) {
 	})
 	c.warmer.Loaded(id, &saved.Slots, through)
 }
+
+// Copied counts the entries that other nodes have sent to warm this one.
+func (c *Cache) Copied() uint64 { return c.warmer.Copied.Load() }

@@ -34,7 +34,7 @@ func (n *node) Report() admin.Report {
 	if settings := n.needRestart.Load(); settings != nil {
 		report.NeedRestart = *settings
 	}
-	report.SavedRows = n.dataDir.Status()
+	report.SavedRows, report.Copied = n.dataDir.Status(), n.cache.Copied()
 	report.Compared, report.Mismatched = n.cache.Samples()
 	for i, s := range n.cache.Status(now) {
 		shard := admin.ShardStatus{

@@ -103,6 +103,8 @@ func (p *pod) mount(configMaps, secrets map[string]files) {
 			for key, text := range configMaps[volume.ConfigMap.Name] {
 				p.replaceFile(filepath.Join(dir, key), p.outside(p.spec.Containers[0], text), 0o644)
 			}
+		case volume.EmptyDir != nil:
+			check(p.t, os.Chmod(dir, 0o777))
 		case volume.Secret != nil:
 			for key, text := range secrets[volume.Secret.SecretName] {
 				p.replaceFile(filepath.Join(dir, key), text, fs.FileMode(*volume.Secret.DefaultMode))

@@ -45,7 +45,7 @@ config:
 func TestTheRenderedPodsServeAndRollWithNoFailedRead(t *testing.T) {
 	syscall.Umask(0o022) // as a kubelet's, so that the containers' users can read what is made for them
 	image := buildImage(t)
-	for name, values := range map[string]string{"tier with TLS": withTLS, "local": "mode: local"} {
+	for name, values := range map[string]string{"tier with TLS": withTLS, "local": "{mode: local, savedRows: machine}"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newSite(t, image, values)
@@ -56,6 +56,7 @@ func TestTheRenderedPodsServeAndRollWithNoFailedRead(t *testing.T) {
 			s.rotateByReload()
 			s.refuseWrongPassword()
 			stop()
+			s.restartContainer()
 			s.outlastOutage()
 		})
 	}
@@ -264,6 +265,20 @@ func (s *site) refuseWrongPassword() {
 	s.flows()
 	check(s.t, complain(p.ready() != nil, "%s is ready with a wrong password", p.name))
 	check(s.t, complain(p.Stop(syscall.SIGTERM, time.Minute), "%s did not stop", p.name))
+}
+
+// restartContainer sees that a node finds its rows in its volume.
+func (s *site) restartContainer() {
+	p := s.pods[0]
+	eventually(s.t, func() error {
+		p.terminate()
+		p.start()
+		eventually(s.t, p.ready)
+		status, err := s.status(p)
+		check(s.t, err)
+		loaded, _ := status.SavedRows.Total()
+		return complain(loaded.Rows > trips/2, "%s has loaded %+v", p.name, status.SavedRows)
+	})
 }
 
 // outlastOutage sees that Kubernetes would neither restart the nodes nor take them out of the Service.

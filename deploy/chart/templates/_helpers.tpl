@@ -11,6 +11,7 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
   "http" ":7500" "http_advertise" "${POD_IP}:7500"
   "peer" ":7600" "peer_advertise" "${POD_IP}:7600"
   "memory" (printf "%dMiB" (int .Values.memoryMiB))
+  "data_dir" (ternary "" "/var/lib/freshet" (eq .Values.savedRows "none"))
   "local" (ternary "/run/freshet/node.sock" "" (eq .Values.mode "local")) }}
 {{- range keys $own }}
   {{- if hasKey $.Values.config . }}

@@ -1,4 +1,5 @@
 {{- $local := eq .Values.mode "local" }}
+{{- $rowsOnMachine := eq .Values.savedRows "machine" }}
 {{- $scheme := ternary "HTTP" "HTTPS" (empty .Values.config.tls) }}
 {{- $memory := printf "%dMi" (add .Values.memoryMiB .Values.overheadMiB) }}
 {{- if gt (len .Release.Name) 31 }}
@@ -31,8 +32,8 @@ spec:
         checksum/config: {{ include "freshet.file" . | sha256sum | quote }}
         {{- with .Values.podAnnotations }}{{ toYaml . | nindent 8 }}{{ end }}
     spec:
-      # A node takes up to 23 s to hand its work over and stop.
-      terminationGracePeriodSeconds: 30
+      # A node takes up to 60 s to save its rows, and 23 s to hand its work over and stop.
+      terminationGracePeriodSeconds: 90
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext:
@@ -42,12 +43,12 @@ spec:
         fsGroup: 65532
         seccompProfile: {type: RuntimeDefault}
       {{- with .Values.pod }}{{ toYaml . | nindent 6 }}{{ end }}
-      {{- if $local }}
-      # Kubernetes makes the directory for root, and fsGroup does not apply to a hostPath.
+      {{- if or $local $rowsOnMachine }}
+      # Kubernetes makes the directories for root, and fsGroup does not apply to a hostPath.
       initContainers:
-        - name: own-socket-directory
+        - name: own-directories
           image: {{ .Values.image | quote }}
-          command: [chown, "65532:65532", /run/freshet]
+          command: [chown, "65532:65532"{{ if $local }}, /run/freshet{{ end }}{{ if $rowsOnMachine }}, /var/lib/freshet{{ end }}]
           securityContext:
             runAsNonRoot: false
             runAsUser: 0
@@ -58,8 +59,14 @@ spec:
             requests: {cpu: 10m, memory: 32Mi}
             limits: {memory: 32Mi}
           volumeMounts:
+            {{- if $local }}
             - {name: socket, mountPath: /run/freshet}
-      {{- else }}
+            {{- end }}
+            {{- if $rowsOnMachine }}
+            - {name: rows, mountPath: /var/lib/freshet}
+            {{- end }}
+      {{- end }}
+      {{- if not $local }}
       # These are preferences, so that the pods of a lost zone can start in the others.
       topologySpreadConstraints:
         {{- range list "topology.kubernetes.io/zone" "kubernetes.io/hostname" }}
@@ -110,6 +117,9 @@ spec:
             {{- range $key, $_ := .Values.secrets }}
             - {name: secret-{{ $key }}, mountPath: /secrets/{{ $key }}, readOnly: true}
             {{- end }}
+            {{- if ne .Values.savedRows "none" }}
+            - {name: rows, mountPath: /var/lib/freshet}
+            {{- end }}
             {{- if $local }}
             - {name: socket, mountPath: /run/freshet}
             {{- end }}
@@ -119,6 +129,13 @@ spec:
         {{- range $key, $secret := .Values.secrets }}
         - name: secret-{{ $key }}
           secret: {secretName: {{ $secret | quote }}, defaultMode: 288} # 0440
+        {{- end }}
+        {{- if $rowsOnMachine }}
+        - name: rows
+          hostPath: {path: {{ .Values.rowsDirectory }}, type: DirectoryOrCreate}
+        {{- else if eq .Values.savedRows "pod" }}
+        - name: rows
+          emptyDir: {}
         {{- end }}
         {{- if $local }}
         - name: socket

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/freshet/freshet/internal/cache/fresh"
@@ -66,6 +67,8 @@ type Warmer struct {
 	lastID         protocol.Registration
 	sample         sample
 	loads          loads
+	// Copied counts the entries that other nodes have sent.
+	Copied atomic.Uint64
 }
 
 // sample tells whether the node has most of what it is copying, as after a short absence.
@@ -195,6 +198,7 @@ func (w *Warmer) ask(now clock.Instant, t *transfer) {
 func (w *Warmer) Replied(now clock.Instant, from placement.NodeID, message protocol.Message) {
 	reply := message.WarmReply
 	taken := w.Take(now, reply.Entries)
+	w.Copied.Add(uint64(len(reply.Entries)))
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.transfers = slices.DeleteFunc(w.transfers, func(t *transfer) bool {

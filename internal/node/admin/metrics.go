@@ -44,6 +44,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	m.gauge("copies", float64(s.Copies), "Nodes that hold each key.")
 	m.gauge("copies_that_fit", float64(s.CopiesThatFit), "Nodes that hold each key, or while memory is short, an estimate of how many would fit.")
 	m.counter("evictions", s.Evictions, "Entries removed to make room.")
+	m.counter("copied_entries", s.Copied, "Entries that other nodes have sent to warm this one.")
 	m.counter("peer_dropped", s.PeerDropped, "Messages between nodes that were discarded unsent, or not understood.")
 	m.counter("monitor_compared", s.Compared, "Entries that the monitor compared with the store.")
 	m.counter("monitor_mismatched", s.Mismatched, "Entries that differed from the store.")

@@ -89,6 +89,8 @@ type Report struct {
 	Unwelcome string `json:"unwelcome,omitempty"`
 	// NeedRestart lists the settings of the file that differ from those in force.
 	NeedRestart []string `json:"need_restart,omitempty"`
+	// Copied counts the entries that other nodes have sent to warm this one.
+	Copied uint64 `json:"copied"`
 	// SavedRows is nil without a data_dir.
 	SavedRows *datadir.Status `json:"saved_rows,omitempty"`
 	// Shards is indexed by shard number.

@@ -32,8 +32,11 @@ const (
 	lifetime = 10 * time.Minute
 	// A start waits this long to hear whether the directory is usable.
 	startPatience = 200 * time.Millisecond
-	// A stop waits for its save for stopPatience at most, and for stallPatience while that makes no progress.
-	stopPatience, stallPatience = 20 * time.Second, time.Second
+	// A stop allows its save shortestStop and the time that its bytes take at stopRate, up to longestStop.
+	shortestStop, longestStop = 3 * time.Second, time.Minute
+	stopRate                  = 200e6
+	// stallPatience is how long anybody waits for a disk that makes no progress.
+	stallPatience = time.Second
 	// reviewTick is how soon a file goes once it has expired, or a spot check has dropped a table.
 	reviewTick = time.Second
 )
@@ -64,8 +67,6 @@ type Dir struct {
 	reviews chan chan struct{}
 	// progress counts the steps of saves.
 	progress atomic.Uint64
-	// period is shortestPeriod, except in tests.
-	period time.Duration
 
 	mu     sync.Mutex
 	status Status
@@ -84,7 +85,7 @@ func Open(path string) (*Dir, error) {
 		return nil, nil //nolint:nilnil // a nil Dir is valid
 	}
 	d := &Dir{disk: &disk{path: path}, claimed: make(chan struct{}), stopping: make(chan struct{}), ended: make(chan struct{}),
-		reviews: make(chan chan struct{}), period: shortestPeriod, files: map[keyspace.Shard]fileOnDisk{}}
+		reviews: make(chan chan struct{}), files: map[keyspace.Shard]fileOnDisk{}}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.status.Problem = unanswered
 	go func() {
@@ -129,7 +130,7 @@ func (d *Dir) run() {
 		d.startLoads(loadCtx, &loads)
 	}
 	// Nodes that start together should not save together.
-	due := time.After(d.period - rand.N(d.period/5))
+	due := time.After(shortestPeriod - rand.N(shortestPeriod/5))
 	trusted, ticks := time.After(crashWindow), time.Tick(reviewTick)
 	for {
 		select {
@@ -154,7 +155,12 @@ func (d *Dir) run() {
 }
 
 func (d *Dir) nextPeriod() time.Duration {
-	return max(d.period, time.Duration(float64(d.Bytes())/meanRate*float64(time.Second)))
+	return max(shortestPeriod, timeFor(d.Bytes(), meanRate))
+}
+
+// timeFor takes a rate in bytes a second.
+func timeFor(bytes int64, rate float64) time.Duration {
+	return time.Duration(float64(bytes) / rate * float64(time.Second))
 }
 
 // review removes the files that have expired, and those from before a drop. A drop says that rows may be wrong, and a node
@@ -205,7 +211,7 @@ func (d *Dir) Stop() {
 	}
 	defer d.cancel()
 	close(d.stopping)
-	for deadline := time.After(stopPatience); ; {
+	for deadline := time.After(min(shortestStop+timeFor(d.Bytes(), stopRate), longestStop)); ; {
 		progress := d.progress.Load()
 		select {
 		case <-d.ended:

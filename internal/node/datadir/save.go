@@ -110,7 +110,7 @@ func (d *Dir) scan(save *saved.Save, why occasion) error {
 		if why == periodic {
 			// Time that a slow disk has taken is not made up for.
 			due = slices.MaxFunc([]time.Time{due, time.Now().Add(-time.Millisecond)}, time.Time.Compare)
-			due = due.Add(time.Duration(float64(written) / peakRate * float64(time.Second)))
+			due = due.Add(timeFor(written, peakRate))
 			time.Sleep(time.Until(due))
 		}
 	}

@@ -1,0 +1,437 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/node/admin"
+	"github.com/freshet/freshet/internal/node/datadir"
+)
+
+// Trips 1 to savedTrips have rows, which fill several blocks. The next few have none, and the markers are only ever written.
+const savedTrips, savedAbsences, markerTrip = 200, 10, 1000
+
+var savedSchema = fmt.Sprintf(`CREATE TYPE state AS ENUM ('new', 'live', 'done');
+	CREATE TABLE trips (id bigint PRIMARY KEY, driver int NOT NULL, status state, body text);
+	CREATE UNIQUE INDEX trips_of_driver ON trips (driver, id); ALTER TABLE trips REPLICA IDENTITY USING INDEX trips_of_driver;
+	CREATE PROCEDURE replenish() LANGUAGE sql AS $$
+		DELETE FROM trips; INSERT INTO trips SELECT id, id %% 50, 'new', repeat(md5(id::text), 50) FROM generate_series(1, %d) id
+	$$; CALL replenish()`, savedTrips)
+
+const (
+	savedTables = "trips, {name: drivers_trips, relation: trips, by: [driver], max_rows: 10, columns: [id, status]}"
+	// someWrites changes 20 rows and 2 absences.
+	someWrites = `UPDATE trips SET status = 'done' WHERE id <= 10; DELETE FROM trips WHERE id BETWEEN 11 AND 20;
+		INSERT INTO trips VALUES (201, 1, 'new', ''), (202, 2, 'new', '');`
+)
+
+// saver is a tier whose nodes have a data_dir.
+type saver struct {
+	*tier
+	// truth has the query that gives each key's row, on a shard that has it.
+	truth map[string]string
+	// shardOf defaults to the first shard.
+	shardOf func(key string) *shard
+}
+
+func deploySavers(t *testing.T, l layout) *saver {
+	c := &saver{tier: prepare(t, l), truth: map[string]string{}}
+	c.shardOf = func(string) *shard { return c.shards[0] }
+	c.plan(l.nodes)
+	for _, n := range c.nodes {
+		n.settings = "data_dir: " + n.name + ".rows\n"
+	}
+	c.launch()
+	c.awaitFresh()
+	for id := 1; id <= savedTrips+savedAbsences; id++ {
+		c.truth[tripKey(id)] = fmt.Sprint("SELECT to_json(t)::text FROM trips t WHERE id = ", id)
+	}
+	return c
+}
+
+func (c *saver) dataDir(n *node) string { return filepath.Join(c.dir, n.name+".rows") }
+func (c *saver) file() string           { return filepath.Join(c.dataDir(c.nodes[0]), "shard-0.rows") }
+
+func (c *saver) startNode(n *node) {
+	c.configure(n)
+	n.Process = c.spawn(n.name, exec.Command(binary(c.T), "node", "--config", n.file))
+}
+
+var savedLine = regexp.MustCompile(`msg="saved the rows" rows=(\d+)`)
+
+// stopNode returns how many rows the node saved.
+func (c *saver) stopNode(n *node) (rows int) {
+	c.Helper()
+	log := filepath.Join(c.dir, n.name+".log")
+	before, _ := os.ReadFile(log)
+	check(c.T, complain(n.Stop(syscall.SIGTERM, patience) && n.Err() == nil, "%s did not stop cleanly: %v", n.name, n.Err()))
+	after, err := os.ReadFile(log)
+	check(c.T, err)
+	if found := savedLine.FindSubmatch(after[len(before):]); found != nil {
+		rows, _ = strconv.Atoi(string(found[1]))
+	}
+	return rows
+}
+
+// saveAndStop stops a node once that leaves a file with every key. The last few fills are not saved, so it may take a second try.
+func (c *saver) saveAndStop(n *node) {
+	c.Helper()
+	eventually(c.T, func() error {
+		if !n.Alive() {
+			c.startNode(n)
+		}
+		c.awaitFresh()
+		for key := range c.truth {
+			c.warm(key)
+		}
+		// These take rounds of probes, and so leave the primary time to vouch for the fills.
+		for range 3 {
+			for _, s := range c.shards {
+				// The id is of a bucket that the shard owns.
+				s.exec(fmt.Sprintf("INSERT INTO trips (id, driver) VALUES (%d, -1); DELETE FROM trips WHERE id = %[1]d", markerTrip+s.number))
+			}
+			c.awaitNextPoll(n)
+		}
+		rows := c.stopNode(n)
+		return complain(rows >= len(c.truth), "%s saved %d rows of %d", n.name, rows, len(c.truth))
+	})
+}
+
+// awaitNextPoll waits until a node's horizon is later than the call.
+func (c *saver) awaitNextPoll(n *node) {
+	c.Helper()
+	var first admin.Status
+	check(c.T, n.fetch("/v1/status", &first))
+	eventually(c.T, func() error {
+		var s admin.Status
+		err := n.fetch("/v1/status", &s)
+		return complain(err == nil && s.Uptime-s.Shards[0].HorizonAge > first.Uptime, "the horizon stands still (%v)", err)
+	})
+}
+
+// awaitLoad returns what became of a shard's file.
+func (c *saver) awaitLoad(n *node, shard int) (load datadir.Load) {
+	c.Helper()
+	eventually(c.T, func() error {
+		var s admin.Status
+		if err := n.fetch("/v1/status", &s); err != nil || len(s.SavedRows.Shards) <= shard {
+			return fmt.Errorf("%s has found no file (%w)", n.name, err)
+		}
+		load = s.SavedRows.Shards[shard].Load
+		return complain(load.State == datadir.Loaded || load.State == datadir.Unused, "the load is %+v", load)
+	})
+	return load
+}
+
+// agrees compares a node's first answer for each key with PostgreSQL's.
+func (c *saver) agrees(n *node) {
+	c.Helper()
+	conns := map[*shard]func(string) string{}
+	for _, s := range c.shards {
+		conn := pgtest.Connect(c.T, s.Primary().DSN)
+		defer conn.Close(c.Context())
+		conns[s] = func(sql string) (row string) {
+			check(c.T, conn.QueryRow(c.Context(), "SELECT coalesce(("+sql+"), '')").Scan(&row))
+			return row
+		}
+	}
+	for key, sql := range c.truth {
+		c.reads(overRESP(n.addr), key, conns[c.shardOf(key)](sql))
+	}
+}
+
+// downtime is something that happens while a node with saved rows is down.
+type downtime struct {
+	name string
+	// before, if set, runs before the save.
+	before, happen func()
+	// The node must load at least keeps rows, or none if that is zero. If it does not read the whole file, it must say why.
+	keeps uint64
+	why   string
+}
+
+// play puts a lone node through each downtime in turn.
+func (c *saver) play(downtimes ...downtime) {
+	n, s := c.nodes[0], c.shards[0]
+	for _, d := range downtimes {
+		c.Logf("history: %s", d.name)
+		s.exec("CALL replenish()")
+		if d.before != nil {
+			d.before()
+		}
+		c.saveAndStop(n)
+		d.happen()
+		c.startNode(n)
+		load := c.awaitLoad(n, 0)
+		c.agrees(n)
+		asExpected := load.Rows >= d.keeps && (d.keeps > 0 || load.Rows == 0) && strings.Contains(load.Why, d.why) && (d.why != "" || load.Why == "")
+		if !asExpected {
+			c.Errorf("%s: the load was %+v; want %d rows and %q", d.name, load, d.keeps, d.why)
+		}
+	}
+}
+
+const unchangedBySomeWrites = savedTrips + savedAbsences - 22
+
+func TestSavedRowsThatChangedMeanwhileAreLeftOut(t *testing.T) {
+	t.Parallel()
+	c := deploySavers(t, solo.with(savedSchema, savedTables))
+	s := c.shards[0]
+	sql := func(text string) func() { return func() { s.exec(text) } }
+	early := pgtest.Connect(t, s.Primary().DSN).PgConn()
+	for driver := 1; driver <= 3; driver++ {
+		c.truth[fmt.Sprint("drivers_trips:", driver)] = fmt.Sprint(`SELECT coalesce('[' || string_agg(to_json(t)::text, ',' ORDER BY id) || ']', '[]')
+			FROM (SELECT id, status FROM trips WHERE driver = `, driver, ") t")
+	}
+	c.play(
+		downtime{name: "updates, deletes and inserts", happen: sql(someWrites), keeps: unchangedBySomeWrites},
+		downtime{name: "a transaction from before the save commits", keeps: unchangedBySomeWrites,
+			before: func() { check(t, early.Exec(t.Context(), "BEGIN;"+someWrites).Close()) },
+			happen: func() { check(t, early.Exec(t.Context(), "COMMIT").Close()) }},
+		downtime{name: "one transaction of 5,000 rows", keeps: savedTrips - 20,
+			happen: sql("UPDATE trips SET status = 'done' WHERE id <= 10; INSERT INTO trips SELECT id, id, 'new', '' FROM generate_series(2001, 7000) id")},
+	)
+}
+
+func TestSavedRowsOfATableThatChangedMeanwhileAreLeftOut(t *testing.T) {
+	t.Parallel()
+	c := deploySavers(t, solo.with(savedSchema, "trips"))
+	s := c.shards[0]
+	sql := func(text string) func() { return func() { s.exec(text) } }
+	var restore func(...string)
+	c.play(
+		downtime{name: "a dump is restored", before: func() {
+			restore = s.dump()
+			s.exec(someWrites)
+		}, happen: func() {
+			restore()
+			s.exec(publish)
+		}},
+		downtime{name: "a truncation", happen: sql("TRUNCATE trips")},
+		downtime{name: "a rewrite", happen: sql("ALTER TABLE trips ALTER body TYPE text USING upper(body)")},
+		downtime{name: "a label is renamed", happen: sql("ALTER TYPE state RENAME VALUE 'new' TO 'requested'; ALTER TYPE state RENAME VALUE 'live' TO 'new'")},
+		downtime{name: "columns is narrowed", happen: func() {
+			c.tables = "{name: trips, columns: [id, status]}"
+			for key, query := range c.truth {
+				c.truth[key] = strings.Replace(query, "FROM trips t", "FROM (SELECT id, status FROM trips) t", 1)
+			}
+		}},
+	)
+}
+
+func TestSavedRowsAreLoadedOnlyFromALogThatHasTheirLandmark(t *testing.T) {
+	t.Parallel()
+	c := deploySavers(t, solo.with(savedSchema, "trips"))
+	s := c.shards[0]
+	var restore func()
+	backUp := func() {
+		restore = s.snapshot(s.Primary())
+		s.exec(someWrites)
+	}
+	const otherLog = "does not continue"
+	c.play(
+		downtime{name: "PostgreSQL crashes", keeps: unchangedBySomeWrites - 1, happen: func() {
+			s.exec(someWrites)
+			s.crash()
+			s.exec("DELETE FROM trips WHERE id = 100")
+		}},
+		downtime{name: "a restore", before: backUp, why: otherLog, happen: func() { restore() }},
+		downtime{name: "a restore writes past the place", before: backUp, why: "log", happen: func() {
+			restore()
+			s.exec(padding)
+		}},
+	)
+}
+
+func TestSavedRowsAreNotLoadedAcrossLogThatLacksTheirKeys(t *testing.T) {
+	t.Parallel()
+	c := deploySavers(t, solo.with(savedSchema, "trips"))
+	s := c.shards[0]
+	const unreadable = "cannot be read"
+	c.play(
+		downtime{name: "writes under wal_level = replica", happen: func() {
+			s.exec("ALTER SYSTEM SET wal_level = replica")
+			s.restart(s.Primary())
+			s.await(s.Primary(), "SELECT current_setting('wal_level') = 'replica'")
+			s.exec(someWrites + "UPDATE trips SET id = -id WHERE id BETWEEN 51 AND 60")
+			s.exec("ALTER SYSTEM RESET wal_level")
+			s.restart(s.Primary())
+		}},
+		downtime{name: "pg_resetwal", why: unreadable, happen: func() {
+			s.exec(someWrites)
+			check(t, s.Primary().Stop(t.Context()))
+			check(t, s.Primary().ResetLog(t.Context()))
+			check(t, s.Primary().Start(t.Context()))
+		}},
+		downtime{name: "the log is recycled", why: unreadable, happen: func() {
+			s.exec(someWrites)
+			s.set(s.Primary(), "wal_keep_size", "0")
+			for range 3 {
+				s.exec(switchFile)
+				s.exec("CHECKPOINT")
+			}
+		}},
+	)
+}
+
+func TestABadFileCostsOnlyItsRows(t *testing.T) {
+	t.Parallel()
+	c := deploySavers(t, solo.with(savedSchema, "trips"))
+	n, s := c.nodes[0], c.shards[0]
+	edit := func(change func([]byte) []byte) func() {
+		return func() {
+			s.exec(someWrites)
+			file, err := os.ReadFile(c.file())
+			check(t, err)
+			check(t, os.WriteFile(c.file(), change(file), 0o600))
+		}
+	}
+	c.play(
+		downtime{name: "a late block is damaged", keeps: 1, why: "damaged", happen: edit(func(file []byte) []byte {
+			file[len(file)-100] ^= 1
+			return file
+		})},
+		downtime{name: "it is something else", why: "not a file of saved rows", happen: edit(func(file []byte) []byte { return file[1:] })},
+		downtime{name: "the node crashes twice", why: "twice crashed", happen: func() {
+			for range 2 {
+				c.startNode(n)
+				check(t, complain(c.awaitLoad(n, 0).Rows > 0, "nothing was loaded"))
+				n.Kill()
+			}
+		}},
+	)
+	c.prints("twice crashed", n, "status")
+
+	c.Log("A node without etcd forgets a drop when it restarts, so the drop must remove the file.")
+	c.saveAndStop(n)
+	c.startNode(n)
+	c.awaitLoad(n, 0)
+	c.command("drop", "--table", "trips")
+	if _, err := os.Stat(c.file()); !os.IsNotExist(err) {
+		t.Errorf("the file outlasts a drop: %v", err)
+	}
+}
+
+// To open a named pipe waits for its other end, as any call does on a disk that hangs.
+func TestADataDirThatCannotBeUsedCostsNoRead(t *testing.T) {
+	t.Parallel()
+	c := deploySavers(t, solo.with(savedSchema, "trips"))
+	n := c.nodes[0]
+	c.saveAndStop(n)
+	c.startNode(n)
+	c.awaitLoad(n, 0)
+
+	c.Log("A second node is given the same directory.")
+	other := &node{name: "other", addr: c.freeAddr(), http: c.freeAddr(), peer: c.freeAddr(), settings: n.settings}
+	c.startNode(other)
+	eventually(t, func() error {
+		var status admin.Status
+		err := other.fetch("/v1/status", &status)
+		return complain(err == nil && strings.Contains(status.SavedRows.Problem, "another node"), "%+v, %v", status.SavedRows, err)
+	})
+	check(t, complain(c.stopNode(other) == 0, "it saved its rows"))
+
+	for name, obstacle := range map[string]func(string) error{
+		"hangs": func(path string) error { return syscall.Mkfifo(path, 0o600) },
+		"fails": func(path string) error { return os.MkdirAll(filepath.Join(path, "in the way"), 0o700) },
+	} {
+		c.Logf("A save %s.", name)
+		c.awaitFresh()
+		check(t, obstacle(c.file()+".new"))
+		check(t, complain(c.stopNode(n) == 0, "it saved its rows"))
+		check(t, os.RemoveAll(c.file()+".new"))
+		c.startNode(n)
+		check(t, complain(c.awaitLoad(n, 0).Rows > savedTrips, "the earlier file is gone"))
+	}
+
+	c.Log("A load hangs.")
+	c.stopNode(n)
+	check(t, os.Remove(c.file()))
+	check(t, syscall.Mkfifo(c.file(), 0o600))
+	c.startNode(n)
+	c.awaitFresh()
+	c.agrees(n)
+	c.stopNode(n)
+
+	c.Log("It names a file.")
+	n.settings = "data_dir: " + n.file + "\n"
+	c.startNode(n)
+	<-n.Exited()
+	check(t, complain(strings.Contains(n.LogTail(), "data_dir must be a directory"), "the node says: %s", n.LogTail()))
+}
+
+func TestAClusterKeepsItsRowsThroughFailoversMovesAndRestarts(t *testing.T) {
+	t.Parallel()
+	l := layout{nodes: 2, shards: 2, store: pgtest.Options{Replicas: 2}, acks: "quorum", settings: fourBuckets}
+	c := deploySavers(t, l.with(savedSchema, "trips"))
+	// Both shards have every row, so that a move needs no copy. Such shards vouch for no absence.
+	for id := range savedAbsences {
+		delete(c.truth, tripKey(savedTrips+1+id))
+	}
+	c.shardOf = func(key string) *shard {
+		id, _ := strconv.Atoi(strings.TrimPrefix(key, "trips:"))
+		return c.shards[id%2]
+	}
+	c.awaitTripwire()
+	first, second := c.nodes[0], c.nodes[1]
+	copied := func(n *node) uint64 {
+		var status admin.Status
+		eventually(t, n.ready)
+		check(t, n.fetch("/v1/status", &status))
+		return status.Copied
+	}
+	loaded := func(n *node) uint64 { return c.awaitLoad(n, 0).Rows + c.awaitLoad(n, 1).Rows }
+
+	move := func(from, to *shard) {
+		take := from.release("{0}")
+		eventually(t, func() error { return to.Primary().Exec(t.Context(), take) }) // once its replicas have caught up
+	}
+
+	c.Log("A node that returns copies only what has changed.")
+	c.saveAndStop(second)
+	c.shards[0].exec("UPDATE trips SET status = 'live' WHERE id <= 40 AND id % 4 = 2")
+	c.startNode(second)
+	if rows, copies := loaded(second), copied(second); rows < savedTrips-10 || copies < 10 || copies > savedTrips/4 {
+		t.Errorf("it loaded %d rows and copied %d", rows, copies)
+	}
+	c.kept(tripKey(2))
+	c.agrees(second)
+
+	c.Log("All nodes are down while a bucket moves there and back with a change, and a shard fails over.")
+	c.saveAndStop(second)
+	c.saveAndStop(first)
+	move(c.shards[0], c.shards[1])
+	c.shards[1].exec("UPDATE trips SET status = 'done' WHERE id = 4")
+	c.shards[0].asMover("UPDATE trips SET status = 'done' WHERE id = 4")
+	move(c.shards[1], c.shards[0])
+	c.shards[1].failOver()
+	c.shards[1].exec(admitByHand)
+	c.shards[1].exec("UPDATE trips SET status = 'done' WHERE id = 3")
+	for _, n := range c.nodes {
+		c.startNode(n)
+	}
+	for _, n := range c.nodes {
+		moved, failedOver := c.awaitLoad(n, 0), c.awaitLoad(n, 1)
+		if moved.Unfit < savedTrips/4-1 || moved.Rows < savedTrips/4 || failedOver.Rows < savedTrips/2-1 {
+			t.Errorf("%s loaded %+v and %+v", n.name, moved, failedOver)
+		}
+		c.agrees(n)
+	}
+
+	c.Log("An operator drops the table while a node is down, and the node that was told restarts too.")
+	c.saveAndStop(second)
+	c.command("drop", "--table", "trips")
+	first.Kill()
+	c.startNode(second)
+	if rows := loaded(second); rows > 0 {
+		t.Errorf("it loaded %d rows from before the drop", rows)
+	}
+}
