@@ -56,6 +56,7 @@ type connection struct {
 	// background counts those of them that are background reads.
 	waiting, background int
 	mailbox             mailbox
+	refused             refusedReads
 	// rowBytes is the size of the largest recent row, which the next answers are expected to have.
 	rowBytes int
 	// forwards is the context of the reads that other nodes make for it, from the first one on.
@@ -307,7 +308,16 @@ func (s *connection) await(w *waiter, wait time.Duration, lot read.Lot) {
 	s.work.read.Asker = read.Asker{Client: read.Client(s.id).For(s.behalf), Lot: lot, Background: s.behalf.Background()}
 	read := &s.work.read
 	w.metered = s.server.options.Meter.Begin(read.Key, read.Mode, s.now)
-	if s.enlist(w, len(read.Key)+len(read.Token)) {
+	var refusal *cache.Answer
+	if s.frames == nil {
+		w.attempt = attempt{fingerprintOf(read.Key, read.Token, read.Mode), s.now}
+		wait, refusal = s.refused.limit(w.attempt)
+	}
+	switch {
+	case !s.enlist(w, len(read.Key)+len(read.Token)):
+	case refusal != nil:
+		w.Answer(*refusal)
+	default:
 		read.Room = w
 		s.server.options.Cache.Await(s.now, read, s.now.Add(wait), w)
 		read.Room = nil

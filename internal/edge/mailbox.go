@@ -42,9 +42,10 @@ type waiter struct {
 	background                  bool
 
 	// For RESP: the reply that it is part of, and its place in reply.known.
-	reply  *reply
-	offset int
-	slot   keyspace.Slot
+	reply   *reply
+	offset  int
+	slot    keyspace.Slot
+	attempt attempt
 
 	// For the Go client.
 	asked asked
@@ -86,6 +87,7 @@ func (s *connection) dismiss(w *waiter) {
 		s.background--
 	}
 	s.noteAnswer(&w.answer)
+	s.refused.note(s.now, w.attempt, &w.answer)
 	s.rowBytes = max(s.rowBytes, w.refusedBytes)
 	s.mailbox.bytes.Add(-int64(w.bytes))
 }

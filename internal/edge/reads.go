@@ -166,8 +166,9 @@ func (s *connection) forward(remote forwarding) {
 		s.rowBytes = max(s.rowBytes, unknownRowBytes)
 	}
 	behalf := read.Behalf{Client: read.Client(s.id), Waiting: max(uint16(min(s.waiting, read.MostWaiting)), s.behalf.Waiting)}
+	wait := s.limitForwards(remote)
 	s.server.tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(s.forwards, redisWait)
+		ctx, cancel := context.WithTimeout(s.forwards, wait)
 		defer cancel()
 		reserve := func(i, rowBytes int) bool { return remote.waiters[i].Reserve(rowBytes) }
 		for i, answer := range s.server.options.Forward(ctx, remote.keys, remote.token, remote.mode, behalf, reserve) {
