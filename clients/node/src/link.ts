@@ -21,6 +21,8 @@ export interface LinkOptions {
   password?: string | undefined;
   /** True to trust the system's authorities, or options for `tls.connect`, such as `ca`. */
   tls?: boolean | tls.ConnectionOptions | undefined;
+  /** This cache's misses go after all others, as those of a scan or an export should. */
+  background?: boolean | undefined;
 }
 
 /** One get on one link. */
@@ -63,7 +65,7 @@ export class Link<Call extends Get> {
   shunnedUntil = 0;
 
   private readonly socket: net.Socket;
-  private readonly outbox = new Outbox();
+  private readonly outbox: Outbox;
   private readonly inbox = new Inbox((kind, data, start, end) => this.handle(kind, data, start, end));
   private readonly dialing: NodeJS.Timeout;
   /** The reply to the greeting so far, or undefined once it is whole. */
@@ -85,6 +87,7 @@ export class Link<Call extends Get> {
     options: LinkOptions,
     private readonly events: LinkEvents<Call>,
   ) {
+    this.outbox = new Outbox(options.background);
     const onread = { buffer: scratch, callback: (bytes: number) => this.receive(scratch.subarray(0, bytes)) };
     const target = { host: "", port: 0, ...splitAddress(addr), onread };
     this.socket = options.tls ? tls.connect({ ...(options.tls === true ? {} : options.tls), ...target }) : net.connect(target);

@@ -9,6 +9,9 @@ const LENGTH_BYTES = 4;
 const FIXED_BYTES = 9;
 const MAX_FRAME_BYTES = (4 << 20) + (128 << 10);
 const HAS_LOT = 0x40;
+const HAS_CLIENT = 0x20;
+/** Client 1, with the count of waiting reads that marks a background read. */
+const IN_BACKGROUND = Buffer.of(1, 0, 0, 0, 0xff, 0xff);
 
 export interface Get {
   readonly mode: Mode;
@@ -51,19 +54,22 @@ export class Outbox {
   private start = 0;
   private end = 0;
 
+  constructor(private readonly background = false) {}
+
   get empty(): boolean {
     return this.start === this.end;
   }
 
   get(id: number, { mode, key, token, lot }: Get, waitMs: number): void {
-    const buffer = this.reserve(LENGTH_BYTES + 1 + FIXED_BYTES + 3 * key.length + token.length + 2);
+    const buffer = this.reserve(LENGTH_BYTES + 1 + FIXED_BYTES + 3 * key.length + token.length + 2 + IN_BACKGROUND.length);
     const body = this.end + LENGTH_BYTES + 1;
     const keyBytes = buffer.write(key, body + FIXED_BYTES);
     let end = body + FIXED_BYTES + keyBytes;
     if (token) end += buffer.write(token, end, "latin1");
     if (lot) end = buffer.writeUInt16LE(lot, end);
+    if (this.background) end += IN_BACKGROUND.copy(buffer, end);
     buffer.writeUInt32LE(id, body);
-    buffer[body + 4] = lot ? mode | HAS_LOT : mode;
+    buffer[body + 4] = mode | (lot ? HAS_LOT : 0) | (this.background ? HAS_CLIENT : 0);
     buffer.writeUInt16LE(waitMs, body + 5);
     buffer.writeUInt16LE(keyBytes, body + 7);
     this.finish(Kind.Get, end);

@@ -30,6 +30,17 @@ for (const [name, trouble] of Object.entries(troubles)) {
   });
 }
 
+test("only a background cache marks its reads", async (t) => {
+  for (const background of [false, true]) {
+    const node = await new FakeNode("near").start(t);
+    const cache = await connect({ addrs: [node.addr], timeoutMs: PATIENCE_MS, background });
+    t.after(() => cache.close());
+    await cache.getMany(["t:1", "t:2"]);
+    assert.deepEqual(node.asked[0], { mode: Mode.Bounded, key: "t:1", token: "" });
+    assert.equal(node.lastWasBackground, background);
+  }
+});
+
 test("new reads avoid a frozen node", async (t) => {
   const { near, far, cache } = await pair(t);
   near.frozen = true;

@@ -21,6 +21,7 @@ function frame(kind: Kind, ...pieces: (Buffer | string)[]): Buffer {
 export class FakeNode {
   readonly asked: Asked[] = [];
   reply: (asked: Asked) => Reply = () => ({ status: Status.Found, text: JSON.stringify({ from: this.zone }) });
+  lastWasBackground = false;
   frozen = false;
   lostMs = 0;
   cluster = "1";
@@ -65,7 +66,9 @@ export class FakeNode {
 
   private answer(get: Buffer): Buffer {
     const [code, keyEnd] = [get.readUInt8(4), 9 + get.readUInt16LE(7)];
-    const asked = { mode: code & 7, key: get.toString("utf8", 9, keyEnd), token: get.toString("latin1", keyEnd, get.length - (code & 0x40 ? 2 : 0)) };
+    this.lastWasBackground = (code & 0x20) !== 0 && get.subarray(-6).toString("hex") === "01000000ffff";
+    const tokenEnd = get.length - (code & 0x40 ? 2 : 0) - (this.lastWasBackground ? 6 : 0);
+    const asked = { mode: code & 7, key: get.toString("utf8", 9, keyEnd), token: get.toString("latin1", keyEnd, tokenEnd) };
     this.asked.push(asked);
     const reply = this.reply(asked);
     if (reply === "hold") return frame(Kind.Pending, get.subarray(0, 4));

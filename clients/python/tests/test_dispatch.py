@@ -37,6 +37,7 @@ class FakeNode:
         self.clock = time.monotonic_ns
         self.packets: list[int] = []
         """How many gets each packet had."""
+        self.last_get = b""
         self.connections: list[socket.socket] = []
         self.server = socket.create_server(("127.0.0.1", 0))
         self.addr = f"127.0.0.1:{self.server.getsockname()[1]}"
@@ -72,6 +73,7 @@ class FakeNode:
                 connection.sendall(clock + b"".join(replies))
 
     def _answer(self, get: bytes) -> bytes:
+        self.last_get = get
         if isinstance(self.reply, str):
             return frame(wire.PENDING if self.reply == "hold" else wire.ANSWER, get[:4])
         text = json.dumps({"from": self.zone}) if self.reply == wire.FOUND else f"{self.zone} is too busy"
@@ -102,6 +104,14 @@ def get(pair: Pair, request: pytest.FixtureRequest) -> Get:
     if request.param == "blocking":
         return lambda **options: pair.cache.get("t:1", **options)
     return lambda **options: asyncio.run(pair.cache.aget("t:1", **options))
+
+
+def test_only_a_background_cache_marks_its_reads(pair: Pair) -> None:
+    assert pair.near.last_get.endswith(b"t:1")
+    with freshet.connect(pair.near.addr, timeout=PATIENCE, background=True) as cache:
+        cache.get("t:2")
+    assert pair.near.last_get[4] == wire.BOUNDED | 0x20
+    assert pair.near.last_get.endswith(b"t:2" + struct.pack("<IH", 1, 0xFFFF))
 
 
 @pytest.mark.parametrize("reply", ["freeze", "hold", "garble", wire.ELSEWHERE])

@@ -29,6 +29,7 @@ def connect(
     zone: str | None = None,
     timeout: float = DEFAULT_TIMEOUT,
     wait: bool = True,
+    background: bool = False,
 ) -> "Cache":
     """Connects to a cluster, and from then on reconnects by itself. Make one cache for the process.
 
@@ -38,6 +39,7 @@ def connect(
     zone: this process's zone, whose nodes are preferred.
     timeout: how many seconds a read may take, and a write may wait for its token.
     wait: whether to block until a node answers, and fail if none does. Otherwise the first read connects.
+    background: whether this cache's misses go after all others, as those of a scan or an export should.
     """
     listed = (addrs,) if isinstance(addrs, str) else tuple(addrs)
     if not listed:
@@ -45,7 +47,7 @@ def connect(
     for addr in listed:
         split_address(addr)
     context = ssl.create_default_context() if tls is True else tls or None
-    cache = Cache(Options(listed, password, context, zone), _checked(timeout))
+    cache = Cache(Options(listed, password, context, zone, background), _checked(timeout))
     if wait:
         try:
             cache._start(wait=True)

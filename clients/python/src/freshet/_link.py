@@ -30,6 +30,7 @@ class Options:
     password: str | None = field(repr=False)
     tls: ssl.SSLContext | None
     zone: str | None
+    background: bool = False
 
 
 class RejectionError(Exception):
@@ -63,7 +64,7 @@ def dial(addr: str, options: Options) -> "Link":
         if not frames or frames[0][0] != wire.HOLDING:
             raise ValueError("its first frame is no holding")
         connection.setblocking(False)
-        return Link(addr, connection, wire.parse_holding(frames[0][1]))
+        return Link(addr, connection, wire.parse_holding(frames[0][1]), options.background)
     except BaseException:
         connection.close()
         raise
@@ -90,7 +91,7 @@ def _read_exactly(connection: socket.socket, size: int) -> bytes:
 
 
 class Link:
-    def __init__(self, addr: str, connection: socket.socket, holding: wire.Holding) -> None:
+    def __init__(self, addr: str, connection: socket.socket, holding: wire.Holding, background: bool) -> None:
         self.addr = addr
         self.socket = connection
         self.holding = holding
@@ -107,6 +108,7 @@ class Link:
         self.stalls = 0
         """How many more of the reads that this node held or refused another node has answered."""
 
+        self._background = background
         self._encrypted = isinstance(connection, ssl.SSLSocket)
         self._inbox = wire.Inbox()
         self._last_id = 0
@@ -131,7 +133,9 @@ class Link:
         self._last_id = get_id = (self._last_id + 1) & 0x3FFFFFFF
         self.attempts[get_id] = Attempt(call, now)
         self._owed += 1
-        self.outbox += wire.get_frame(get_id, batch.mode, wait_ms, call.key_bytes, batch.token, batch.lot)
+        self.outbox += wire.get_frame(
+            get_id, batch.mode, wait_ms, call.key_bytes, batch.token, batch.lot, self._background
+        )
 
     def ping(self, now: float) -> None:
         """Makes the node owe a reply, so that its silence would show."""

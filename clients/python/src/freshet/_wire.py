@@ -34,6 +34,9 @@ LOST: Final = 5
 MAX_KEY_BYTES: Final = 1024
 _MAX_FRAME_BYTES: Final = (4 << 20) + (128 << 10)
 _HAS_LOT: Final = 0x40
+_HAS_CLIENT: Final = 0x20
+_IN_BACKGROUND: Final = b"\x01\0\0\0\xff\xff"
+"""Client 1, with the count of waiting reads that marks a background read."""
 _LENGTH_BYTES: Final = 4
 _FIXED_BYTES: Final = 9
 """Gets and answers start with an id, a code, milliseconds and a length."""
@@ -65,9 +68,13 @@ def greeting(password: str | None) -> bytes:
     return b"*%d\r\n" % len(words) + b"".join(b"$%d\r\n%b\r\n" % (len(word), word) for word in words)
 
 
-def get_frame(get_id: int, mode: Mode, wait_ms: int, key: bytes, token: bytes, lot: int) -> bytes:
+def get_frame(
+    get_id: int, mode: Mode, wait_ms: int, key: bytes, token: bytes, lot: int, background: bool = False
+) -> bytes:
     rest = key + token + lot.to_bytes(2, "little") if lot else key + token
     code = mode | _HAS_LOT if lot else mode
+    if background:
+        code, rest = code | _HAS_CLIENT, rest + _IN_BACKGROUND
     return _pack_get(1 + _FIXED_BYTES + len(rest), GET, get_id, code, wait_ms, len(key)) + rest
 
 
