@@ -26,6 +26,8 @@ type stalls struct {
 	// mendsAt is shun after the last of them.
 	mendsAt clock.Instant
 	shun    time.Duration
+	// last is how long the last of them may have been.
+	last time.Duration
 	// wantedAt is when a node last asked for a fill, and the next Step is expected by due.
 	wantedAt, due clock.Instant
 }
@@ -41,7 +43,15 @@ func (f *stalls) judge(now clock.Instant) {
 	} else if !f.recurring {
 		f.recurring, f.shun = true, min(max(shortestShun, 2*f.shun), longestShun)
 	}
-	f.mendsAt = now.Add(f.shun)
+	f.mendsAt, f.last = now.Add(f.shun), now.Sub(f.due)+paceCheck
+}
+
+// likely returns how long the next stall will probably be, or zero if none is expected.
+func (f *stalls) likely() time.Duration {
+	if !f.recurring {
+		return 0
+	}
+	return f.last
 }
 
 // expect returns when the next Step is due, given when the keeper's other work needs one.

@@ -7,6 +7,8 @@
 package guard
 
 import (
+	"time"
+
 	"cmp"
 	"slices"
 
@@ -76,6 +78,8 @@ type Guard struct {
 	quiet     quiet
 	ended     ended
 	leftovers leftovers
+	// stall is how long this process is likely to stop for, as under a CPU quota.
+	stall time.Duration
 	// fillProblem is why the last fill failed, if it did.
 	fillProblem string
 }
@@ -106,7 +110,9 @@ func (gd *Guard) Sweep(now clock.Instant, aside bool, partner protocol.Opinion) 
 }
 
 // Step works out what may be spent, publishes the fills that probes have confirmed, and grants more.
-func (gd *Guard) Step(now clock.Instant) {
+// The keeper expects its process to stall for so long.
+func (gd *Guard) Step(now clock.Instant, stall time.Duration) {
+	gd.stall = stall
 	gd.stepShares(now)
 	gd.stepLeases(now)
 }
