@@ -103,7 +103,7 @@ func (k *Keeper) Step(now clock.Instant) clock.Instant {
 	k.alarm.At = k.nextSweep
 	k.stream.Step(now)
 	k.feed.StepPages(now)
-	k.guard.Step(now, k.stalls.likely())
+	k.guard.Step(now)
 	k.feed.Step(now, k.describe)
 	k.prober.Step(now, &k.needs)
 	return k.stalls.expect(now, k.alarm.At)

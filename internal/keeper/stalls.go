@@ -26,8 +26,6 @@ type stalls struct {
 	// mendsAt is shun after the last of them.
 	mendsAt clock.Instant
 	shun    time.Duration
-	// last is how long the last of them may have been.
-	last time.Duration
 	// wantedAt is when a node last asked for a fill, and the next Step is expected by due.
 	wantedAt, due clock.Instant
 }
@@ -43,15 +41,7 @@ func (f *stalls) judge(now clock.Instant) {
 	} else if !f.recurring {
 		f.recurring, f.shun = true, min(max(shortestShun, 2*f.shun), longestShun)
 	}
-	f.mendsAt, f.last = now.Add(f.shun), now.Sub(f.due)+paceCheck
-}
-
-// likely returns how long the next stall will probably be, or zero if none is expected.
-func (f *stalls) likely() time.Duration {
-	if !f.recurring {
-		return 0
-	}
-	return f.last
+	f.mendsAt = now.Add(f.shun)
 }
 
 // expect returns when the next Step is due, given when the keeper's other work needs one.

@@ -7,8 +7,6 @@
 package guard
 
 import (
-	"time"
-
 	"cmp"
 	"slices"
 
@@ -78,8 +76,6 @@ type Guard struct {
 	quiet     quiet
 	ended     ended
 	leftovers leftovers
-	// stall is how long this process is likely to stop for, as under a CPU quota.
-	stall time.Duration
 	// fillProblem is why the last fill failed, if it did.
 	fillProblem string
 }
@@ -110,9 +106,7 @@ func (gd *Guard) Sweep(now clock.Instant, aside bool, partner protocol.Opinion) 
 }
 
 // Step works out what may be spent, publishes the fills that probes have confirmed, and grants more.
-// The keeper expects its process to stall for so long.
-func (gd *Guard) Step(now clock.Instant, stall time.Duration) {
-	gd.stall = stall
+func (gd *Guard) Step(now clock.Instant) {
 	gd.stepShares(now)
 	gd.stepLeases(now)
 }

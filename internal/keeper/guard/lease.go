@@ -115,10 +115,9 @@ func (gd *Guard) payForPage(now clock.Instant) {
 	}
 }
 
-// stretch is how much longer a permit lasts for a distant member or a keeper that stalls.
-// It must expire before another keeper can take the share over.
+// stretch is how much longer a permit lasts for a distant member. It must expire before another keeper can take the share over.
 func (gd *Guard) stretch(now clock.Instant, member int, payer *share) time.Duration {
-	return min(stretchFor(gd.prober.RoundTrip(member))+gd.stall, longestStretch, payer.heldUntil.Sub(now))
+	return min(stretchFor(gd.prober.RoundTrip(member)), payer.heldUntil.Sub(now))
 }
 
 func (gd *Guard) grantQueued(now clock.Instant) {
