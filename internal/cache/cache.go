@@ -1,6 +1,6 @@
 // Package cache answers reads from a node's memory, and only with proof that they are fresh.
 //
-// A hit is Try, which asks package fresh. Any other read goes to Await, waits in its key's queue for
+// A hit is Glimpse or Try, which ask package fresh. Any other read goes to Await, waits in its key's queue for
 // the feed (package follow), an owner's entry (package sibling) or a fill, and is refused at its deadline. Losing messages, keepers
 // or entries therefore costs time, never a right answer.
 //

@@ -36,13 +36,15 @@ func (c *lateFeed) hearOfOtherShard(confined bool) {
 func TestEveryWayToAnAbsenceIsRefusedOnceAShardStopsConfiningItsTable(t *testing.T) {
 	// Each begins a read, and returns what ends it.
 	type way func(c *lateFeed) (end func() Answer)
-	try := func(batch *Batch) way {
+	try := func(inBatch bool) way {
 		return func(c *lateFeed) func() Answer {
 			return func() (answer Answer) {
-				if batch != nil {
-					batch.Expect([][]byte{[]byte("t:3")})
+				h := &Hits{Read: fresh.Read{Key: []byte("t:3"), Arrived: c.now}, Batch: new(Batch)}
+				h.Batch.Expect([][]byte{h.Read.Key})
+				if inBatch && c.Glimpse(h) && c.Confirm(h) {
+					return Answer{Status: h.Pass.Status}
 				}
-				if !c.Try(&Read{Key: []byte("t:3"), Arrived: c.now, Batch: batch}, &answer) {
+				if !c.Try(&Read{Key: []byte("t:3"), Arrived: c.now}, &answer) {
 					t.Error("memory had no answer")
 				}
 				return answer
@@ -64,8 +66,8 @@ func TestEveryWayToAnAbsenceIsRefusedOnceAShardStopsConfiningItsTable(t *testing
 		}
 	}
 	for name, begin := range map[string]way{
-		"a hit":             try(nil),
-		"a hit in a batch":  try(new(Batch)),
+		"a hit":             try(false),
+		"a hit in a batch":  try(true),
 		"waiting for proof": wait("t:3", func(c *lateFeed) { c.report.Certain = 120; c.feed(120) }),
 		"waiting for a fill": wait("t:4", func(c *lateFeed) {
 			entry := c.entry("", 110)

@@ -6,34 +6,8 @@ import (
 	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
-// Try implements Reader.
+// Try implements Reader. Most hits of a batch take the quicker way of Hits.
 func (c *Cache) Try(read *Read, answer *Answer) bool {
-	return c.tryUnlocked(read, answer) || c.tryLocked(read, answer)
-}
-
-// tryUnlocked answers the usual hit of a batch, and leaves all else to tryLocked.
-func (c *Cache) tryUnlocked(read *Read, answer *Answer) bool {
-	var entry memory.Glimpse
-	if !c.memory.GlimpseNext(read.Batch, read.Key, &entry) || len(read.Token) > fresh.LongToken {
-		return false
-	}
-	s := c.judge(&entry.Meta, entry.Slot, read, answer)
-	if s == nil || answer.Status == Refused {
-		return false
-	}
-	// The shard's view was read after the entry, and may cover a change to it, unless the entry still holds.
-	answer.Row = entry.AppendRow(answer.Row[:0])
-	if !entry.Held() {
-		return false
-	}
-	if c.memory.CountGlimpsed(read.Batch, &entry) {
-		c.siblings.Used(read.Key)
-	}
-	read.Tally.add(s)
-	return true
-}
-
-func (c *Cache) tryLocked(read *Read, answer *Answer) bool {
 	ref, found := c.memory.Peek(read.Key)
 	if !found {
 		if c.sendElsewhere(keyspace.SlotOf(read.Key), answer) {
@@ -74,7 +48,7 @@ func (c *Cache) tryLocked(read *Read, answer *Answer) bool {
 		answer.Row = append(answer.Row[:0], ref.Row()...)
 		ref.Release()
 	}
-	read.Tally.add(s)
+	s.counts.hits.Add(0, 1)
 	return true
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/freshet/freshet/internal/model/list"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/striped"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -100,20 +101,32 @@ func TestAnEntryCountsOnlyWhileItsSlotHasBeenHeld(t *testing.T) {
 	}
 }
 
+// hitAlone makes a batch of one read, and copies its row to out.
+func (c *Cache) hitAlone(h *Hits, key string, out []byte) bool {
+	h.Read.Key = []byte(key)
+	h.Batch.Expect([][]byte{h.Read.Key})
+	if !c.Glimpse(h) {
+		return false
+	}
+	copy(out, h.Row())
+	return c.Confirm(h)
+}
+
 func TestATallyCountsEachShardsHits(t *testing.T) {
 	const shards = 20
 	c := provenCache(shards)
 	c.holdOnly("{t}")
-	var tally Tally
+	h := &Hits{Batch: new(Batch)}
 	for round := range shards {
 		for id := range round + 1 {
 			key := "{t}" + strconv.Itoa(id)
 			c.put(key, "row", id)
-			c.Try(&Read{Key: []byte(key), Tally: &tally}, new(Answer))
+			h.Stripe = striped.Stripe(round)
+			c.hitAlone(h, key, nil)
 		}
 	}
-	tally.Flush()
-	tally.Flush()
+	h.Flush()
+	h.Flush()
 	for id, s := range *c.shards.Load() {
 		if hits := s.counts.hits.Load(); hits != uint64(shards-id) {
 			t.Errorf("shard %d has %d hits, want %d", id, hits, shards-id)
@@ -136,11 +149,12 @@ func TestAHitWithoutALockIsNeverHalfWritten(t *testing.T) {
 			runtime.Gosched() // a reader that meets a writer at the outset takes the lock
 		}
 	})
-	read, answer := &Read{Key: []byte("t:1"), Batch: new(Batch)}, new(Answer)
-	for range 100_000 {
-		read.Batch.Expect([][]byte{read.Key})
-		if !c.Try(read, answer) || !slices.Contains(rows, string(answer.Row)) {
-			t.Fatalf("got %q", answer.Row)
+	h, row := &Hits{Batch: new(Batch)}, make([]byte, len(rows[0]))
+	for hits := 0; hits < 100_000; {
+		if !c.hitAlone(h, "t:1", row) {
+			runtime.Gosched()
+		} else if hits++; !slices.Contains(rows, string(row)) {
+			t.Fatalf("got %q", row)
 		}
 	}
 }
@@ -184,13 +198,16 @@ func timeHits(b *testing.B, stored []byte, isList bool, entries int) {
 		meta := memory.Meta{Timeline: 1, Generation: c.knowledge.Layout().Generation, Bucket: keyspace.Bucket(i % 4), List: isList}
 		c.memory.Update(name, func(memory.Meta, bool) (memory.Meta, []byte, memory.Action) { return meta, stored, memory.Write })
 	}
-	read, answer, out := &Read{Borrows: true, Tally: new(Tally), Batch: new(Batch)}, new(Answer), make([]byte, len(stored))
+	h, read, answer, out := &Hits{Batch: new(Batch)}, &Read{Borrows: true}, new(Answer), make([]byte, len(stored))
 	rand.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
 	for next := 0; b.Loop(); next = (next + hitsInABatch) % entries {
 		batch := keys[next:][:hitsInABatch]
-		read.Batch.Expect(batch)
-		for _, read.Key = range batch {
-			if !c.Try(read, answer) {
+		h.Batch.Expect(batch)
+		for _, h.Read.Key = range batch {
+			if c.Glimpse(h) && copy(out, h.Row()) > 0 && c.Confirm(h) {
+				continue
+			}
+			if read.Key = h.Read.Key; !c.Try(read, answer) {
 				b.Fatal("a miss")
 			}
 			copy(out, answer.Row)

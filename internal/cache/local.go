@@ -12,7 +12,7 @@ func (c *Cache) CountLocal(key []byte, uses uint32, hits uint64) {
 	}
 	if route := c.knowledge.Layout().Route(ref.Meta().Bucket); route != nil {
 		if s := c.shard(route.Shard); s != nil {
-			s.counts.hits.Add(hits)
+			s.counts.hits.Add(0, hits)
 		}
 	}
 }

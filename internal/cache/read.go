@@ -35,10 +35,6 @@ type Read struct {
 	Ordered bool
 	// Room, if set, is asked before a row is copied for a read that had to wait.
 	Room Room
-	// Tally, if set, is where Try counts a hit.
-	Tally *Tally
-	// Batch, if set, makes Try faster when Key is the next that it expects.
-	Batch *Batch
 	// Arrived is a reading of the clock taken after the request was received.
 	Arrived clock.Instant
 }
@@ -46,9 +42,6 @@ type Read struct {
 func (r *Read) terms() *fresh.Read {
 	return &fresh.Read{Key: r.Key, Token: r.Token, Mode: r.Mode, Arrived: r.Arrived}
 }
-
-// Batch is the keys of the reads that one goroutine is about to Try.
-type Batch = memory.Batch
 
 // Answer is the result of a read.
 type Answer struct {

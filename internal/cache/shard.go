@@ -13,6 +13,7 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/striped"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
@@ -35,8 +36,9 @@ type shard struct {
 }
 
 type counts struct {
+	hits striped.Counter
 	// Reads that the gate turned away are shed, and not among the refused.
-	hits, waited, refused, shed, fills atomic.Uint64
+	waited, refused, shed, fills atomic.Uint64
 }
 
 func newShard(c *Cache, id keyspace.Shard) *shard {

@@ -100,7 +100,9 @@ func (c *command) keys(args [][]byte) [][]byte {
 	case c == nil || c.firstKey == 0 || c.firstKey >= len(args):
 		return nil
 	case c.lastKey < 0:
-		return args[c.firstKey:min(len(args), c.firstKey+prefetchBatch)]
+		return args[c.firstKey:min(len(args), c.firstKey+maxBatchKeys)]
+	case strings.HasPrefix(c.name, "fcall") && string(args[2]) == "0":
+		return undeclaredKeys(args)
 	default:
 		return args[c.firstKey : c.lastKey+1]
 	}
@@ -124,7 +126,7 @@ func (s *connection) runCommands(input []byte) (used int) {
 		s.runCommand(request.command, request.args)
 		used = request.end
 	}
-	s.server.counters.requests.Add(uint64(ran))
+	s.server.counters.requests.Add(s.stripe, uint64(ran))
 	return used
 }
 
@@ -165,7 +167,7 @@ func (s *connection) parseCommands(input []byte) error {
 func (s *connection) expectKeys() {
 	work := s.work
 	work.batch.Expect(work.keys)
-	work.read.Batch = cmp.Or(s.sharedBatch, &work.batch)
+	work.hits.Batch = cmp.Or(s.sharedBatch, &work.batch)
 }
 
 const noAuth = "NOAUTH Authentication required: give the client this node's auth.read secret as its password"

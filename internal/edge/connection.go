@@ -14,6 +14,7 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/striped"
 	"github.com/freshet/freshet/internal/model/token"
 )
 
@@ -29,6 +30,8 @@ type connection struct {
 	now clock.Instant
 	// work is borrowed from the start of a step until the output has been sent.
 	work *workspace
+	// stripe is that of its loop, in the counters that all loops share.
+	stripe striped.Stripe
 	// sharedBatch, if set, already expects the step's keys, among those of other connections.
 	sharedBatch *cache.Batch
 
@@ -89,18 +92,18 @@ type workspace struct {
 	requests []request
 	gets     [prefetchBatch]wire.Get
 	// ends holds the offset in the input at which each get of a batch ends.
-	ends   [prefetchBatch]int
-	keys   [][]byte
-	read   cache.Read
-	answer cache.Answer
-	tally  cache.Tally
-	hits   meter.Batch
-	batch  cache.Batch
+	ends    [prefetchBatch]int
+	keys    [][]byte
+	read    cache.Read
+	answer  cache.Answer
+	hits    cache.Hits
+	metered meter.Batch
+	batch   cache.Batch
 }
 
 var workspaces = sync.Pool{New: func() any {
 	w := new(workspace)
-	w.read.Borrows, w.read.Tally = true, &w.tally
+	w.read.Borrows = true
 	return w
 }}
 
@@ -121,6 +124,7 @@ func newConnection(server *Server, now clock.Instant) *connection {
 func (s *connection) step(now clock.Instant, input []byte) {
 	s.now, s.misses, s.worked = now, 0, 0
 	s.borrow()
+	s.work.hits.Stripe, s.work.metered.Stripe = s.stripe, s.stripe
 	s.collect()
 	if s.backlog.len() == 0 {
 		s.backlog.add(s.run(input))
@@ -128,8 +132,8 @@ func (s *connection) step(now clock.Instant, input []byte) {
 		s.backlog.add(input)
 		s.backlog.keep(s.run(s.backlog.bytes()))
 	}
-	s.work.tally.Flush()
-	s.server.options.Meter.Flush(&s.work.hits, now)
+	s.work.hits.Flush()
+	s.server.options.Meter.Flush(&s.work.metered, now)
 	// The cache may have answered before Await returned.
 	s.collect()
 
@@ -179,11 +183,14 @@ func (s *connection) backedUp() bool {
 }
 
 func (s *connection) noteAnswer(answer *cache.Answer) {
-	s.rowBytes -= s.rowBytes / 4
 	if answer.Status == cache.Found {
-		s.rowBytes = max(s.rowBytes, len(answer.Row))
+		s.noteRow(len(answer.Row))
+	} else {
+		s.noteRow(0)
 	}
 }
+
+func (s *connection) noteRow(bytes int) { s.rowBytes = max(s.rowBytes-s.rowBytes/4, bytes) }
 
 // canResume reports whether a step would run requests that a limit held back.
 func (s *connection) canResume() bool { return s.paused && !s.backedUp() }
@@ -295,7 +302,7 @@ func (s *connection) try(key, sessionToken []byte, mode cache.Mode) *cache.Answe
 		}
 	}
 	if m := s.server.options.Meter; succeeded(answer) {
-		m.Hit(&s.work.hits, key)
+		m.Hit(&s.work.metered, key)
 	} else {
 		m.End(m.Begin(key, mode, s.now), answer.Status, answer.Cause)
 	}

@@ -31,6 +31,8 @@ type frameState struct {
 	// described has the tables whose types the client has been told, and what that was drawn from.
 	described    map[string]typeSpan
 	allDescribed *column.Type
+	// known is the last table, with its colon, of which the client was seen to have been told just allDescribed.
+	known []byte
 }
 
 // asked is what an answer needs of its get.
@@ -112,7 +114,7 @@ func (s *connection) runFrames(input []byte) int {
 		s.garbled(err)
 		return 0
 	}
-	s.server.counters.requests.Add(1)
+	s.server.counters.requests.Add(s.stripe, 1)
 	return size
 }
 
@@ -122,8 +124,8 @@ func (s *connection) runGets(input []byte) (used int) {
 	work.keys = work.keys[:0]
 	for at := 0; len(work.keys) < prefetchBatch; {
 		get := &work.gets[len(work.keys)]
-		frame, size, err := wire.Next(input[at:])
-		if err != nil || frame.Kind != wire.KindGet || size > wire.MaxGetBytes || wire.ParseGet(frame.Body, get) != nil {
+		size := nextGet(input[at:], get)
+		if size == 0 {
 			break
 		}
 		at += size
@@ -136,6 +138,15 @@ func (s *connection) runGets(input []byte) (used int) {
 		s.get(&work.gets[ran])
 	}
 	return s.countGets(ran)
+}
+
+// nextGet returns the size of the get at the start of input, or zero if anything else is there.
+func nextGet(input []byte, get *wire.Get) int {
+	frame, size, err := wire.Next(input)
+	if err != nil || frame.Kind != wire.KindGet || size > wire.MaxGetBytes || wire.ParseGet(frame.Body, get) != nil {
+		return 0
+	}
+	return size
 }
 
 // shedByClient counts reads that never came, so that an overload shows here all the same.
@@ -160,9 +171,14 @@ func (s *connection) tellClock() {
 }
 
 func (s *connection) get(get *wire.Get) {
-	s.tellClock()
+	if s.frames.clock != s.now {
+		s.tellClock()
+	}
 	if get.Mode > cache.Strict {
 		s.out.Buf = wire.AppendAnswer(s.out.Buf, s.answerQuestion(get))
+		return
+	}
+	if s.answerWithHit(get) {
 		return
 	}
 	s.behalf = get.Behalf
@@ -204,12 +220,29 @@ func (s *connection) sendAnswer(question asked, answer *cache.Answer) {
 	s.out.Buf = wire.AppendAnswer(s.out.Buf, &frame)
 }
 
+// knowsRowOf reports whether a row that was read just before the types were needs no description.
+// They have not changed since the client was told them, or they would be another pointer.
+func (f *frameState) knowsRowOf(key []byte, types *column.Type) bool {
+	if f.allDescribed != types {
+		return false
+	}
+	if len(f.known) > 0 && bytes.HasPrefix(key, f.known) {
+		return true
+	}
+	end := bytes.IndexByte(key, ':')
+	if end < 0 || (len(types.Members) > 0 && f.described[string(key[:end])] != typeSpan{types, types}) {
+		return false
+	}
+	f.known = append(f.known[:0], key[:end+1]...)
+	return true
+}
+
 // describe tells the client the type of the row that follows, unless it knows.
 func (s *connection) describe(question asked) {
 	table, span := question.table, typeSpan{question.types, s.server.options.Types()}
 	// A row that the client has from elsewhere may be of any table, so it is told of them all.
 	if s.frames.allDescribed != span.after {
-		s.frames.allDescribed = span.after
+		s.frames.allDescribed, s.frames.known = span.after, s.frames.known[:0]
 		for other := range span.after.Members {
 			s.describeTable(other, typeSpan{span.after, span.after})
 		}
@@ -219,7 +252,7 @@ func (s *connection) describe(question asked) {
 
 func (s *connection) describeTable(table string, span typeSpan) {
 	if len(span.before.Members)+len(span.after.Members) > 0 && s.frames.described[table] != span {
-		s.frames.described[table] = span
+		s.frames.described[table], s.frames.known = span, s.frames.known[:0]
 		s.out.Buf = wire.AppendTypes(s.out.Buf, table, span.before.Members[table].Or(span.after.Members[table]))
 	}
 }

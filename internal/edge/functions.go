@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/freshet/freshet/internal/cache"
@@ -48,6 +49,14 @@ func (s *connection) fcall(args [][]byte) {
 	default:
 		s.w.Error("ERR Function not found: Freshet has get, get_strict, get_many, get_many_strict, join and shard_of")
 	}
+}
+
+// undeclaredKeys returns those that a call of a function with no declared key reads.
+func undeclaredKeys(args [][]byte) [][]byte {
+	if !bytes.HasPrefix(args[1], []byte("get_many")) {
+		return nil
+	}
+	return args[4:min(len(args), 4+maxBatchKeys)]
 }
 
 func (s *connection) getMany(keys [][]byte, sessionToken []byte, mode cache.Mode) {

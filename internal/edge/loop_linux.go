@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/striped"
 	"github.com/freshet/freshet/internal/reactor"
 )
 
@@ -37,6 +38,7 @@ type loop struct {
 	*reactor.Loop
 	// borrowed says that the loop is the node's.
 	borrowed bool
+	stripe   striped.Stripe
 	input    []byte
 	shorts   shorts
 	// missed says that a job has been posted, which sends what this round's misses ask of other nodes.
@@ -99,7 +101,7 @@ func (p *loops) activate(count int) error {
 		if err != nil {
 			return err
 		}
-		p.started = append(p.started, &loop{Loop: l, input: make([]byte, readBytes)})
+		p.started = append(p.started, &loop{Loop: l, stripe: striped.Stripe(len(p.started)), input: make([]byte, readBytes)})
 	}
 	p.active = count
 	return nil

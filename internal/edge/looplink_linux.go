@@ -170,6 +170,7 @@ func (l *loopLink) step(input []byte) { l.stepAt(clock.Now(), input) }
 
 func (l *loopLink) stepAt(now clock.Instant, input []byte) {
 	s := l.connection
+	s.stripe = l.loop.Load().stripe
 	s.shedsExcess = now < s.losingUntil && reactor.AnySwamped()
 	if s.step(now, input); s.misses > 0 {
 		l.loop.Load().sendMisses(s.server)

@@ -42,13 +42,16 @@ func (s *connection) countGets(ran int) (used int) {
 	if ran == 0 {
 		return 0
 	}
-	s.server.counters.requests.Add(uint64(ran))
+	s.server.counters.requests.Add(s.stripe, uint64(ran))
 	return s.work.ends[ran-1]
 }
 
 func (s *connection) getCommand(args [][]byte) { s.readOne(args[1], nil, cache.Bounded, asRow) }
 
 func (s *connection) readOne(key, sessionToken []byte, mode cache.Mode, form form) {
+	if s.replyWithHit(key, sessionToken, mode, form) != nil {
+		return
+	}
 	switch answer := s.try(key, sessionToken, mode); {
 	case answer == nil:
 		r := &reply{form: form}
@@ -89,24 +92,33 @@ func (s *connection) readMany(keys [][]byte, sessionToken []byte, mode cache.Mod
 		}
 		return r.expect(key, len(s.w.Buf)-start)
 	}
+	written := func(status cache.Status, sessionToken []byte) {
+		if status == cache.Found {
+			found++
+		}
+		if next.add(sessionToken); len(s.w.Buf)-start > MaxReplyBytes {
+			failure = s.server.errorFor(&ReplyTooLarge, 0, form)
+		}
+	}
 	forward := func(key []byte) {
 		if w := expect(key); s.enlist(w, remote.cost(key)) {
 			remote.keys, remote.waiters = append(remote.keys, string(key)), append(remote.waiters, w)
 		}
 	}
 	for i := 0; i < len(keys) && failure == ""; i++ {
+		if h := s.replyWithHit(keys[i], sessionToken, mode, form); h != nil {
+			written(h.Pass.Status, h.Pass.Token)
+			continue
+		}
 		switch answer := s.try(keys[i], sessionToken, mode); {
 		case answer == nil && s.server.options.Forward != nil && s.server.leavesToOthers(keyspace.SlotOf(keys[i])):
 			forward(keys[i]) // This node is still copying the slot from them.
 		case answer == nil:
 			s.await(expect(keys[i]), redisWait, lot)
 		case succeeded(answer):
-			found += form.write(s.w, answer)
-			next.add(answer.Token)
+			form.write(s.w, answer)
 			answer.Return()
-			if len(s.w.Buf)-start > MaxReplyBytes {
-				failure = s.server.errorFor(&ReplyTooLarge, 0, form)
-			}
+			written(answer.Status, answer.Token)
 		case answer.Status != cache.Elsewhere || i == 0 && form.followsMoved() && inOneSlot(keys):
 			// A client that groups keys by slot follows MOVED, and corrects its map.
 			failure = s.server.errorFor(answer, keyspace.SlotOf(keys[i]), form)

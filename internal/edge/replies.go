@@ -29,7 +29,11 @@ func succeeded(answer *cache.Answer) bool {
 
 // write shows a successful answer, and returns the number of rows in it.
 func (f form) write(w *resp.Writer, answer *cache.Answer) (found int) {
-	if answer.Status == cache.Found {
+	return f.show(w, answer.Status, answer.Row, answer.Token)
+}
+
+func (f form) show(w *resp.Writer, status cache.Status, row, sessionToken []byte) (found int) {
+	if status == cache.Found {
 		found = 1
 	}
 	if f == asCount {
@@ -39,12 +43,12 @@ func (f form) write(w *resp.Writer, answer *cache.Answer) (found int) {
 		w.Array(2)
 	}
 	if found == 1 {
-		w.Bulk(answer.Row)
+		w.Bulk(row)
 	} else {
 		w.Null()
 	}
 	if f == asRowAndToken {
-		w.Bulk(answer.Token)
+		w.Bulk(sessionToken)
 	}
 	return found
 }

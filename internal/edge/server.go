@@ -42,6 +42,8 @@ import (
 // Options configures a Server. Cache, Self and Topology are required.
 type Options struct {
 	Cache cache.Reader
+	// Hits, if set, is the cache behind that, which answers usual hits more quickly.
+	Hits *cache.Cache
 	// Self is this node's name.
 	Self string
 	// Topology returns the current placement. It is called for each batch, so it must be cheap.

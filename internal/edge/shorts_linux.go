@@ -3,11 +3,12 @@ package edge
 import (
 	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/edge/resp"
+	"github.com/freshet/freshet/internal/edge/wire"
 	"github.com/freshet/freshet/internal/model/clock"
 )
 
-// shortBytes fits a few dozen GETs of ordinary keys.
-const shortBytes = 1 << 10
+// shortBytes fits a few dozen GETs of ordinary keys. More reads than fit in fewBytes have enough waits of their own to overlap.
+const shortBytes, fewBytes = 1 << 10, 160
 
 // shorts makes one batch of the short inputs that a round of a loop reads from clients that pipeline
 // little or not at all, so that they share their waits for memory and a reading of the clock.
@@ -52,7 +53,8 @@ func (b *shorts) run() {
 	}
 	b.keys = b.keys[:0]
 	for _, one := range b.held {
-		if s := one.link.connection; s.mayRead && s.frames == nil && b.takeKeys(b.inputs[one.start:one.end]) {
+		s, input := one.link.connection, b.inputs[one.start:one.end]
+		if len(b.held) > 1 && len(input) <= fewBytes && s.mayRead && b.takeKeys(input, s.frames != nil) {
 			s.sharedBatch = &b.batch
 		}
 	}
@@ -68,11 +70,16 @@ func (b *shorts) run() {
 	b.held, b.inputs = b.held[:0], b.inputs[:0]
 }
 
-// takeKeys adds an input's keys to the batch, if it is all GETs.
-func (b *shorts) takeKeys(input []byte) bool {
+// takeKeys adds an input's keys to the batch, if it is all plain reads.
+func (b *shorts) takeKeys(input []byte, inFrames bool) bool {
 	keys := b.keys
 	for len(input) > 0 {
 		key, size := resp.ParseGet(input)
+		if inFrames {
+			var get wire.Get
+			size = nextGet(input, &get)
+			key = get.Key
+		}
 		if size == 0 {
 			return false
 		}

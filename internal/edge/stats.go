@@ -1,6 +1,10 @@
 package edge
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/freshet/freshet/internal/model/striped"
+)
 
 // Stats describes a server. All but the first two fields count from its start.
 type Stats struct {
@@ -21,8 +25,9 @@ type Stats struct {
 }
 
 type counters struct {
-	accepted, waiting, background                 atomic.Int64
-	requests, shed, evicted, turnedAway, timedOut atomic.Uint64
+	accepted, waiting, background       atomic.Int64
+	requests                            striped.Counter
+	shed, evicted, turnedAway, timedOut atomic.Uint64
 }
 
 // Stats returns the current figures.

@@ -24,6 +24,8 @@ type Pass struct {
 	Token  []byte
 	// FreshUntil is when the answer stops being within the staleness bound.
 	FreshUntil clock.Instant
+	// Scratch, if set, spares a read with a token the borrowing of one.
+	Scratch *Scratch
 }
 
 // Hit reports whether the board shows that an entry answers a read, with Found or Absent, and of which shard it is.

@@ -15,15 +15,15 @@ import (
 // LongToken is the length past which a token is not tried until it has been shortened.
 const LongToken = 8 * token.CompactBytes
 
-// scratch is the memory of one read's parts, and of its key as they spell it.
-type scratch struct {
+// Scratch is the memory of one read's parts, and of its key as they spell it.
+type Scratch struct {
 	parts []token.Part
 	key   []byte
 }
 
-var scratches = sync.Pool{New: func() any { return new(scratch) }}
+var scratches = sync.Pool{New: func() any { return new(Scratch) }}
 
-func (s *scratch) release() {
+func (s *Scratch) release() {
 	clear(s.parts)
 	scratches.Put(s)
 }
@@ -35,8 +35,11 @@ func (b *Board) passSession(id keyspace.Shard, own *Record, meta *memory.Meta, r
 	if len(r.Token) > LongToken {
 		return false
 	}
-	s := scratches.Get().(*scratch)
-	defer s.release()
+	s := pass.Scratch
+	if s == nil {
+		s = scratches.Get().(*Scratch)
+		defer s.release()
+	}
 	var err error
 	s.parts, err = token.Parse(s.parts[:0], r.Token)
 	if err != nil {
@@ -108,9 +111,12 @@ func Remembers(parts []token.Part, seen *token.Part, version wal.LSN) bool {
 
 // AppendToken compacts a read's parts, and appends their text. Changed says that they are no longer those of the token that it brought.
 func AppendToken(dst []byte, parts []token.Part, brought []byte, changed bool) []byte {
+	if len(parts) == 0 {
+		return dst
+	}
 	compact := token.Compact(parts)
 	same := !changed && len(compact) == len(parts)
-	if same && len(parts) > 0 && len(brought) <= token.CompactBytes {
+	if same && len(brought) <= token.CompactBytes {
 		return append(dst, brought...)
 	}
 	return token.Append(dst, compact)

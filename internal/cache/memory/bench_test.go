@@ -46,7 +46,7 @@ func loaded(b *testing.B, limit int64) *Memory {
 func copyRow(s *Memory, batch *Batch, key, out []byte) {
 	var g Glimpse
 	if s.GlimpseNext(batch, key, &g) {
-		g.AppendRow(out[:0])
+		copy(out, g.Row)
 		s.CountGlimpsed(batch, &g)
 	} else if ref, ok := s.Peek(key); ok {
 		ref.CountUse()

@@ -2,15 +2,14 @@ package memory
 
 import (
 	"runtime"
-	"slices"
 	"sync/atomic"
 	"unsafe"
 
 	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
-// maxGlimpsedRow is the longest row that GlimpseNext finds. For a longer one, a lock costs less than a copy.
-const maxGlimpsedRow = 2 << 10
+// maxGlimpsedRow is the longest row that GlimpseNext finds. The copy of a longer one would too often meet a change.
+const maxGlimpsedRow = 16 << 10
 
 // Glimpse is an entry that was found without its lock. Even a read lock is a write, to a cache line
 // for which all processors then compete.
@@ -46,14 +45,15 @@ func (g *Glimpse) AtRisk() bool { return !g.usage.hasCredit() }
 //
 //go:norace
 func (s *Memory) GlimpseNext(b *Batch, key []byte, g *Glimpse) bool {
-	if b == nil || len(b.keys) == 0 {
+	if b.next >= len(b.keys) {
 		return false
 	}
-	if len(b.ahead) == 0 {
-		b.ahead = s.prefetch(b.keys, b.guesses[:])
+	place := b.next % prefetchGroup
+	if place == 0 {
+		s.prefetch(b.keys[b.next:], b.guesses[:])
 	}
-	p, slot := b.ahead[0].partition, b.ahead[0].slot
-	b.keys, b.ahead = b.keys[1:], b.ahead[1:]
+	p, slot := b.guesses[place].partition, b.guesses[place].slot
+	b.next++
 
 	g.partition, g.sequence = p, p.sequence.Load()
 	index := p.index()
@@ -79,14 +79,6 @@ func (s *Memory) GlimpseNext(b *Batch, key []byte, g *Glimpse) bool {
 // view is a conversion that the race detector does not take for a read.
 func view(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
-// AppendRow appends what may be the row, and is if Held says so afterwards.
-func (g *Glimpse) AppendRow(to []byte) []byte {
-	end := len(to) + len(g.Row)
-	to = slices.Grow(to, len(g.Row))[:end]
-	copyUnlocked(to[end-len(g.Row):], g.Row)
-	return to
-}
-
 // CountGlimpsed is Ref.CountUse for an entry of a batch. Only the order of magnitude of a count matters,
 // so a busy entry is counted now and then, by as much more, and its other readers write nothing.
 func (s *Memory) CountGlimpsed(b *Batch, g *Glimpse) (news bool) {
@@ -95,7 +87,10 @@ func (s *Memory) CountGlimpsed(b *Batch, g *Glimpse) (news bool) {
 	if b.dice = b.dice*1664525 + 1013904223; b.dice>>16&(uses-1) != 0 {
 		return false
 	}
-	g.partition.mu.RLock()
-	defer g.partition.mu.RUnlock()
-	return g.Held() && g.partition.countUses(g.at, now, uses)
+	// A use that meets a writer goes uncounted, since the entry would not have held anyway.
+	if g.partition.mu.TryRLock() {
+		news = g.Held() && g.partition.countUses(g.at, now, uses)
+		g.partition.mu.RUnlock()
+	}
+	return news
 }

@@ -122,7 +122,7 @@ func (r Ref) Release() { r.partition.mu.RUnlock() }
 // Peek looks a key up, and counts nothing. If it has an entry, the caller must Release it.
 func (s *Memory) Peek(key []byte) (Ref, bool) {
 	p, h := s.locate(key)
-	p.mu.RLock()
+	p.readLock()
 	_, at, found := p.find(h, key)
 	if !found {
 		p.mu.RUnlock()
@@ -135,7 +135,7 @@ func (s *Memory) Peek(key []byte) (Ref, bool) {
 // happened, up to a few times, which stands in for an entry's Heat.
 func (s *Memory) CountMiss(key []byte) (heat uint8) {
 	p, h := s.locate(key)
-	p.mu.RLock()
+	p.readLock()
 	defer p.mu.RUnlock()
 	return uint8(p.misses.add(h))
 }

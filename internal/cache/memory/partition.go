@@ -54,6 +54,17 @@ type control struct {
 	reach atomic.Uint32
 }
 
+// readLock outwaits an ordinary write. RLock would put the goroutine to sleep at once, and all its clients' hits with it.
+func (p *partition) readLock() {
+	const tries = 2000 // a few microseconds
+	for range tries {
+		if p.mu.TryRLock() {
+			return
+		}
+	}
+	p.mu.RLock()
+}
+
 func (p *partition) lock() {
 	p.mu.Lock()
 	p.sequence.Add(1)

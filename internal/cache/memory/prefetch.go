@@ -22,15 +22,15 @@ type guess struct {
 // memory together rather than one after another, and need no search. The zero value expects nothing.
 type Batch struct {
 	keys [][]byte
-	// ahead is the part of guesses that belongs to the first of keys.
-	ahead   []guess
+	// next is a place in keys, and guesses are those of its group.
+	next    int
 	guesses [prefetchGroup]guess
 	// dice is the state of a random generator.
 	dice uint32
 }
 
 // Expect starts the batch afresh. The keys must not change until its last GlimpseNext.
-func (b *Batch) Expect(keys [][]byte) { b.keys, b.ahead = keys, nil }
+func (b *Batch) Expect(keys [][]byte) { b.keys, b.next = keys, 0 }
 
 // PrefetchKeys is how many keys Prefetch takes. Their records should fit in the processor's nearest cache.
 const PrefetchKeys = 16

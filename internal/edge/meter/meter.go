@@ -13,6 +13,7 @@ import (
 
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/striped"
 )
 
 // Bounds are the upper ends of a Histogram's buckets. One more bucket takes what is slower.
@@ -49,18 +50,18 @@ type Meter struct {
 type table struct {
 	// prefix is the name and a colon.
 	prefix string
-	reads  [paths]atomic.Uint64
+	reads  [paths]striped.Counter
 }
 
 type histogram struct {
-	buckets [len(Bounds) + 1]atomic.Uint64
-	sum     atomic.Int64
+	buckets [len(Bounds) + 1]striped.Counter
+	sum     striped.Counter
 }
 
-func (h *histogram) add(took time.Duration, reads uint64) {
+func (h *histogram) add(stripe striped.Stripe, took time.Duration, reads uint64) {
 	bucket, _ := slices.BinarySearch(Bounds[:], took)
-	h.buckets[bucket].Add(reads)
-	h.sum.Add(int64(took/time.Microsecond) * int64(reads))
+	h.buckets[bucket].Add(stripe, reads)
+	h.sum.Add(stripe, uint64(took/time.Microsecond)*reads)
 }
 
 // SetTables names the tables to count. A client cannot add one, and so cannot grow the metrics.
@@ -85,6 +86,8 @@ func (m *Meter) table(key []byte) *table {
 
 // Batch holds back one goroutine's counts of hits. The zero value is empty.
 type Batch struct {
+	Stripe striped.Stripe
+
 	hits uint64
 	// The hits from the number since on were all of table.
 	table *table
@@ -110,13 +113,13 @@ func (m *Meter) Hit(b *Batch, key []byte) {
 // They are reported later, when the table may have been removed.
 func (m *Meter) HitLocally(key []byte, hits uint64) {
 	if t := m.table(key); t != nil {
-		t.reads[Hit].Add(hits)
+		t.reads[Hit].Add(0, hits)
 	}
 }
 
 func (b *Batch) turnTo(t *table) {
 	if b.table != nil {
-		b.table.reads[Hit].Add(b.hits - b.since)
+		b.table.reads[Hit].Add(b.Stripe, b.hits-b.since)
 	}
 	b.table, b.since = t, b.hits
 }
@@ -128,7 +131,7 @@ func (m *Meter) Flush(b *Batch, arrived clock.Instant) {
 		if arrived.Sub(b.timedAt) >= timeEvery {
 			b.took, b.timedAt = clock.Now().Sub(arrived), arrived
 		}
-		m.latencies[Hit].add(b.took, b.hits)
+		m.latencies[Hit].add(b.Stripe, b.took, b.hits)
 		b.hits, b.since = 0, 0
 	}
 }
@@ -157,16 +160,16 @@ func (m *Meter) End(p Pending, status read.Status, cause read.Cause) {
 	case p.strict:
 		path = Strict
 	}
-	m.latencies[path].add(clock.Now().Sub(p.arrived), 1)
+	m.latencies[path].add(0, clock.Now().Sub(p.arrived), 1)
 	if p.table != nil {
-		p.table.reads[path].Add(1)
+		p.table.reads[path].Add(0, 1)
 	}
 }
 
 // Shed counts reads that a client refused by itself, because the node was overloaded.
 func (m *Meter) Shed(reads uint64) {
 	m.refusals[read.Overload].Add(reads)
-	m.latencies[Refused].add(0, reads)
+	m.latencies[Refused].add(0, 0, reads)
 }
 
 // Counts is a meter's figures since its start. The maps' keys are names of tables, paths and causes.
@@ -194,7 +197,7 @@ func (h Histogram) Reads() (reads uint64) {
 func (m *Meter) Counts() Counts {
 	c := Counts{map[string]map[string]uint64{}, map[string]Histogram{}, map[string]uint64{}}
 	for path := range paths {
-		h := Histogram{Microseconds: m.latencies[path].sum.Load()}
+		h := Histogram{Microseconds: int64(m.latencies[path].sum.Load())}
 		for i := range h.Buckets {
 			h.Buckets[i] = m.latencies[path].buckets[i].Load()
 		}
