@@ -3,6 +3,8 @@ package edge
 import (
 	"bytes"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/edge/wire"
@@ -243,7 +245,7 @@ func (s *connection) describe(question asked) {
 	// A row that the client has from elsewhere may be of any table, so it is told of them all.
 	if s.frames.allDescribed != span.after {
 		s.frames.allDescribed, s.frames.known = span.after, s.frames.known[:0]
-		for other := range span.after.Members {
+		for _, other := range slices.Sorted(maps.Keys(span.after.Members)) {
 			s.describeTable(other, typeSpan{span.after, span.after})
 		}
 	}
