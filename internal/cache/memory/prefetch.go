@@ -8,7 +8,7 @@ const (
 	// maxPrefetchBytes of a record are enough: the processor follows a longer copy by itself.
 	maxPrefetchBytes = 1024
 	// prefetchProbes is how far past its home a cell is looked for.
-	prefetchProbes = 8
+	prefetchProbes = 32
 )
 
 // guess is where a key's cell was when it was prefetched.
@@ -74,7 +74,9 @@ func (s *Memory) prefetch(keys [][]byte, into []guess) []guess {
 func (p *partition) hintLikely(g *guess) {
 	index := p.index()
 	for range prefetchProbes {
-		if c := index[g.slot&(len(index)-1)]; c.matches(g.hash) {
+		if c := index[g.slot&(len(index)-1)]; c == 0 {
+			return
+		} else if c.matches(g.hash) {
 			at := min(c.offset(), len(p.memory)-1) // a growing index holds anything at first
 			hintRead(&p.memory[at], (at%cacheLine+int(min(p.reach.Load(), maxPrefetchBytes))+cacheLine-1)/cacheLine)
 			return
