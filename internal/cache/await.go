@@ -89,7 +89,7 @@ func (c *Cache) dispatch(now clock.Instant, w *waiter) {
 		} else if l.Doubts(s.feed.Published.Load(), w.terms()) {
 			c.askAboutTickets(now, l, w, r.Shard)
 			if reason = inDoubt; s.feed.Published.Load().Solo {
-				c.withShard(r.Shard, func(s *shard) { s.keepers.AskForDial(now, w.Arrived) })
+				c.askShard(now, w, r.Shard, func(now clock.Instant, s *shard) { s.keepers.AskForDial(now, w.Arrived) })
 			}
 		} else {
 			c.askAboutTickets(now, l, w, r.Shard)

@@ -4,46 +4,69 @@ import (
 	"sync"
 
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
-// relay holds the new misses that found their shard locked. The feed may keep that lock for a whole commit,
+// relay holds the work of new misses that found a shard locked. The feed may keep that lock for a whole commit,
 // and the goroutine that brought the miss has other clients' hits to answer.
 type relay struct {
 	// ask is Options.Relay.
-	ask     func()
-	mu      sync.Mutex
-	waiters []*waiter
+	ask  func()
+	mu   sync.Mutex
+	jobs []func(now clock.Instant)
 }
 
-// lockFor takes the shard's lock and reports true, or else passes a read that has just arrived to the relay.
-func (s *shard) lockFor(w *waiter) bool {
-	r, first := &s.cache.relay, !w.dispatched
-	w.dispatched = true
-	if r.ask == nil || !first {
-		s.mu.Lock()
-		return true
-	}
-	if s.mu.TryLock() {
-		return true
-	}
+func (r *relay) add(job func(now clock.Instant)) {
 	r.mu.Lock()
-	r.waiters = append(r.waiters, w)
-	alone := len(r.waiters) == 1
+	r.jobs = append(r.jobs, job)
+	alone := len(r.jobs) == 1
 	r.mu.Unlock()
 	if alone {
 		r.ask()
 	}
-	return false
+}
+
+// mayLock takes the shard's lock and reports true, unless a read that has just arrived would have to wait for it.
+func (s *shard) mayLock(w *waiter) bool {
+	if s.cache.relay.ask != nil && !w.dispatched {
+		return s.mu.TryLock()
+	}
+	s.mu.Lock()
+	return true
+}
+
+// lockFor takes the shard's lock and reports true, or else passes the read to the relay.
+func (s *shard) lockFor(w *waiter) bool {
+	locked := s.mayLock(w)
+	w.dispatched = true
+	if !locked {
+		s.cache.relay.add(func(now clock.Instant) { s.cache.dispatch(now, w) })
+	}
+	return locked
+}
+
+// askShard is withShard for what a read asks of some shard's keepers in passing, which the relay may do instead.
+func (c *Cache) askShard(now clock.Instant, w *waiter, id keyspace.Shard, ask func(now clock.Instant, s *shard)) {
+	s := c.shard(id)
+	if s == nil {
+		return
+	}
+	if !s.mayLock(w) {
+		c.relay.add(func(now clock.Instant) { c.withShard(id, func(s *shard) { ask(now, s) }) })
+		return
+	}
+	defer s.mu.Unlock()
+	ask(now, s)
 }
 
 // AwaitRelayed goes on with the reads for which Options.Relay was called. It waits for their shards' locks.
 func (c *Cache) AwaitRelayed(clockNow func() clock.Instant) {
 	c.relay.mu.Lock()
-	waiters := c.relay.waiters
-	c.relay.waiters = nil
+	jobs := c.relay.jobs
+	c.relay.jobs = nil
 	c.relay.mu.Unlock()
 	now := clockNow() // It must not be before any of them arrived.
-	for _, w := range waiters {
-		c.dispatch(now, w)
+	for _, job := range jobs {
+		job(now)
 	}
 }

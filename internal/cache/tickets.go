@@ -13,9 +13,9 @@ import (
 func (c *Cache) askAboutTickets(now clock.Instant, l *fresh.Layout, w *waiter, own keyspace.Shard) {
 	for _, q := range l.Questions(w.terms()) {
 		if q.Page != nil {
-			c.withShard(q.Shard, func(s *shard) { s.keepers.WantPage(now, *q.Page) })
+			c.askShard(now, w, q.Shard, func(now clock.Instant, s *shard) { s.keepers.WantPage(now, *q.Page) })
 		} else if q.Shard != own && !w.askedElsewhere {
-			c.withShard(q.Shard, func(s *shard) { s.keepers.HurryCommits(now, w.Arrived, []origin.XID{q.Commit}) })
+			c.askShard(now, w, q.Shard, func(now clock.Instant, s *shard) { s.keepers.HurryCommits(now, w.Arrived, []origin.XID{q.Commit}) })
 		}
 	}
 	w.askedElsewhere = true
