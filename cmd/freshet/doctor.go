@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -47,6 +48,7 @@ fault, and with 0 if there are only warnings.`,
 			if report.Count(doctor.Fault) == 0 {
 				report.Findings = append(report.Findings, view.refusals()...)
 			}
+			report.Findings = append(report.Findings, view.memory()...)
 			if len(inspection.Differences) > 0 {
 				report.DoubtFile()
 			}
@@ -54,6 +56,9 @@ fault, and with 0 if there are only warnings.`,
 			if asJSON {
 				err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
 			} else {
+				if view.AutoCopies {
+					fmt.Fprintln(cmd.OutOrStdout(), view.DescribeCopies())
+				}
 				err = report.Print(cmd.OutOrStdout())
 			}
 			if err == nil && report.Count(doctor.Fault) > 0 {

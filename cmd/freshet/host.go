@@ -24,7 +24,7 @@ type planFlags struct {
 
 func (p *planFlags) add(cmd *cobra.Command) {
 	cmd.Flags().Float64Var(&p.cacheMB, "cache-mb", 0, "replaces the workload's cache_mb: MiB for each shard at scale 1, on all nodes together")
-	cmd.Flags().Var(&p.copies, "copies", "nodes that hold each key: a number, or all (default: as many as the memory allows)")
+	cmd.Flags().Var(&p.copies, "copies", "nodes that hold each key: auto, all or a number (default: as many as the memory allows)")
 	cmd.Flags().BoolVar(&p.local, "local", false, "each application reads the memory of a node on its machine")
 	cmd.Flags().BoolVar(&p.saveRows, "save-rows", false, "give each node a data_dir, as the workload's save_rows does")
 	cmd.Flags().StringVar(&p.cluster, "cluster", "", "`file` that says which machine runs what")

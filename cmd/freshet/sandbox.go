@@ -70,7 +70,7 @@ func sandboxUpCommand(dir *string) *cobra.Command {
 	flags.StringVar(&schema, "schema", "", "an SQL `FILE` that makes your own tables on each shard, in place of "+sandbox.Table)
 	flags.StringVar(&tables, "tables", "", "a YAML `FILE` with the tables to cache, and perhaps their routing, as in a node's file")
 	cmd.MarkFlagsRequiredTogether("schema", "tables")
-	flags.Var(&opts.Copies, "copies", "nodes that hold each key: a number, or all (default all)")
+	flags.Var(&opts.Copies, "copies", "nodes that hold each key: auto, all or a number (default auto)")
 	flags.IntVar(&opts.Zones, "zones", 1, "zones over which nodes and members are dealt, each with an etcd server")
 	flags.IntVar(&opts.PortBase, "port-base", 0, "client port of the first node (default 7400, or any if that is taken)")
 	flags.Var(&ports.Allowed, "ports", "ports for all that --port-base does not place, such as 7600-7999 (default: from 12000 up)")

@@ -1,7 +1,7 @@
 // Package cache answers reads from a node's memory, and only with proof that they are fresh.
 //
 // A hit is Glimpse or Try, which ask package fresh. Any other read goes to Await, waits in its key's queue for
-// the feed (package follow), an owner's entry (package sibling) or a fill, and is refused at its deadline. Losing messages, keepers
+// the feed (package follow), another holder's copy (package sibling) or a fill, and is refused at its deadline. Losing messages, keepers
 // or entries therefore costs time, never a right answer.
 //
 // A Cache does no I/O and reads no clock. It is safe for concurrent use: hits take at most
@@ -17,6 +17,7 @@ import (
 	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/cache/monitor"
+	"github.com/freshet/freshet/internal/cache/room"
 	"github.com/freshet/freshet/internal/cache/sibling"
 	"github.com/freshet/freshet/internal/cache/warm"
 	"github.com/freshet/freshet/internal/config"
@@ -90,6 +91,7 @@ type Cache struct {
 	unknown   fresh.UnknownParts
 	warmer    *warm.Warmer
 	siblings  *sibling.Siblings
+	room      room.Gauge
 }
 
 var _ Reader = (*Cache)(nil)
@@ -106,6 +108,7 @@ func New(options Options) *Cache {
 	c.knowledge.Change(func(*fresh.Layout) {})
 	c.warmer = &warm.Warmer{Self: options.Self, Seed: c.seed, Knowledge: &c.knowledge, Memory: c.memory, Send: c.send, Take: c.takeCopies, Patch: c.patch}
 	c.siblings = &sibling.Siblings{Self: options.Self, Memory: c.memory, Send: c.send}
+	c.room = room.Gauge{Self: options.Self, Memory: c.memory}
 	c.Monitor = &monitor.Monitor{Knowledge: &c.knowledge, Memory: c.memory, Want: c.wantSample, Drop: c.dropMismatched}
 	return c
 }
@@ -130,6 +133,7 @@ func (c *Cache) Configure(now clock.Instant, cfg Config) {
 		}
 		published[id] = &shards[id].feed.Published
 	}
+	before := c.knowledge.Layout().Slots
 	after := c.knowledge.Change(func(l *fresh.Layout) {
 		if !cfg.rejoins(c.warmer.Self) {
 			l.Hold(cfg.Map.Held(c.warmer.Self))
@@ -140,6 +144,11 @@ func (c *Cache) Configure(now clock.Instant, cfg Config) {
 		l.BypassTables = cfg.BypassTables
 	})
 	c.shards.Store(&shards)
+	for i, word := range before.Set {
+		if word&^after.Slots.Set[i] != 0 {
+			c.sweep.slotsLost.Store(true)
+		}
+	}
 	for _, s := range shards {
 		s.configure(now, cfg, after.Slots)
 	}
@@ -161,6 +170,13 @@ func (c *Cache) Receive(now clock.Instant, from placement.NodeID, message protoc
 		c.warmer.Replied(now, from, message)
 	case message.Uses != nil:
 		c.siblings.TakeUses(message.Uses)
+	case message.Hints != nil:
+		c.siblings.TakeHints(message.Hints, &c.knowledge.Layout().Slots.Set)
+	case message.CopyAsk != nil:
+		c.giveCopy(from, message)
+	case message.Copy != nil:
+		c.siblings.Heard(now, from, message.Copy)
+		c.withShard(message.Shard, func(s *shard) { s.fills.copied(now, from, message.Copy) })
 	default:
 		if s := c.shard(message.Shard); s != nil {
 			s.receive(now, from, message)

@@ -17,8 +17,13 @@ import (
 	"github.com/freshet/freshet/internal/protocol"
 )
 
-// uselessPause keeps a fill that helps nobody from being repeated in a tight loop.
-const uselessPause = 25 * time.Millisecond
+const (
+	// uselessPause keeps a fill that helps nobody from being repeated in a tight loop.
+	uselessPause = 25 * time.Millisecond
+	// mendingPatience is how long a read waits for the feed just after its table has gained a column. All reads of the
+	// table miss until the feed has passed that change, and their fills would wait far longer for permits.
+	mendingPatience = 100 * time.Millisecond
+)
 
 // fills asks for the keys that reads wait for, and takes the results. The request is called a want, and goes to a
 // guard: a keeper that may spend the shard's origin limit.
@@ -78,12 +83,20 @@ func (s *fills) sendWant(now clock.Instant, wq *queue) (again clock.Instant) {
 	if want.Wait == 0 {
 		return again
 	}
+	if until := wq.opened.Add(mendingPatience); now < until && wq.onFeed && s.feed.Mending(wq.key) {
+		return min(again, until)
+	}
+	past := s.cache.memory.Past(wq.waiters[0].Key)
+	if s.seekCopy(now, wq, past) {
+		return min(again, wq.search.Due())
+	}
 	if s.keepers.Guard == nil {
 		return soon
 	}
+	want.First = past == memory.Past{Misses: 1} && len(wq.waiters) == 1
 	want.Weight = uint8(bits.Len(uint(len(wq.waiters))))
 	if ref, ok := s.cache.memory.Peek(wq.waiters[0].Key); ok {
-		want.Weight += ref.Heat()
+		want.Weight, want.First, want.Holds = want.Weight+ref.Heat(), false, s.feed.Tracked(wq.waiters[0].Key, ref)
 		ref.Release()
 	}
 	if w.sent == 0 {
@@ -95,7 +108,8 @@ func (s *fills) sendWant(now clock.Instant, wq *queue) (again clock.Instant) {
 	w.background = wq.inBackground()
 	sent := want
 	sent.Asker.Background = w.background
-	sent.Heard = w.to.Heard
+	// A fill that would come back after its reads have given up is not worth a permit.
+	sent.Heard, sent.Wait = w.to.Heard, max(want.Wait-w.to.Queueing(), time.Millisecond)
 	s.keepers.Send(w.to, protocol.Message{Want: &sent})
 	return w.repeatAt
 }
@@ -121,6 +135,8 @@ func (c *Cache) ReceiveAll(now clock.Instant, from placement.NodeID, batch []pro
 		for i := range group {
 			if result := group[i].Result; result != nil {
 				keys = append(keys, result.Entry.Key)
+			} else if copied := group[i].Copy; copied != nil {
+				keys = append(keys, copied.Entry.Key)
 			}
 		}
 		c.memory.Prefetch(keys)
@@ -156,7 +172,7 @@ func (s *fills) resulted(now clock.Instant, result *protocol.Result) {
 	wq := s.waiting.queues[entry.Key]
 	if usable && !s.cache.Claims(now, result) && (wq != nil || !s.alreadyHas(now, entry)) {
 		if wq == nil {
-			s.cache.memory.CountMiss([]byte(entry.Key)) // another node's reader wants it
+			s.cache.memory.Expect([]byte(entry.Key))
 		}
 		s.feed.Insert(now, l, entry, meta)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/freshet/freshet/internal/cache/sibling"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/read"
@@ -45,6 +46,7 @@ type queue struct {
 	closed  bool
 	onFeed  bool
 	want    want
+	search  sibling.Search
 	// deadline is no later than any of its waiters'.
 	opened, retryAt, deadline clock.Instant
 	// due and place are the agenda's.
@@ -76,10 +78,11 @@ func (s *waiting) await(now clock.Instant, w *waiter, key string, bucket keyspac
 	wq.waiters, wq.deadline = append(wq.waiters, w), min(wq.deadline, w.deadline)
 	s.waiters.add(key, 1)
 
+	if s.feed.Mending(key) && s.keepers.Hurry(now, w.Arrived, wal.Never) {
+		s.watchFeed(wq)
+	}
 	if w.patience = 0; s.hurry(now, w) {
-		if !wq.onFeed {
-			wq.onFeed, s.onFeed = true, append(s.onFeed, wq)
-		}
+		s.watchFeed(wq)
 		// The feed is worth waiting for if it will bring the token's write, row and all. For a strict read it brings
 		// only a proof, which helps only if the entry is here and kept current.
 		if w.need != wal.Never || s.feed.Tracks(wq.key) && !s.feed.View().Solo {
@@ -87,6 +90,12 @@ func (s *waiting) await(now clock.Instant, w *waiter, key string, bucket keyspac
 		}
 	}
 	s.fills.seekFill(now, wq)
+}
+
+func (s *waiting) watchFeed(wq *queue) {
+	if !wq.onFeed {
+		wq.onFeed, s.onFeed = true, append(s.onFeed, wq)
+	}
 }
 
 // full reports whether as many reads wait as the shard's health allows.
@@ -247,6 +256,7 @@ func (s *waiting) retry(now clock.Instant, wq *queue) {
 		s.reroute(wq)
 		return
 	}
+	s.feed.Patch(wq.key, wq.slot)
 	s.dismiss(now, wq, func(w *waiter) bool {
 		if s.answerFromMemory(w, wq.slot) || s.takeEnds(now, wq, w) {
 			return true

@@ -38,7 +38,7 @@ type shard struct {
 type counts struct {
 	hits striped.Counter
 	// Reads that the gate turned away are shed, and not among the refused.
-	waited, refused, shed, fills atomic.Uint64
+	waited, refused, shed, fills, copies atomic.Uint64
 }
 
 func newShard(c *Cache, id keyspace.Shard) *shard {

@@ -30,8 +30,8 @@ type ShardStatus struct {
 
 	// Reads were answered at once, answered after a wait, or refused.
 	Hits, Waited, Refused uint64
-	// Fills came from the origin.
-	Fills uint64
+	// Fills came from the origin, and Copies from other nodes in their place.
+	Fills, Copies uint64
 	// Drops counts the losses of entries, and Distrusted the tables whose streamed rows are not stored.
 	Drops      uint64
 	Distrusted int
@@ -55,7 +55,7 @@ func (s *shard) status(now clock.Instant) ShardStatus {
 	status := ShardStatus{
 		Horizon: v.Horizon, Fresh: now.Sub(v.Horizon) < v.Usable(), Applied: wal.Position{Timeline: v.History.Timeline, LSN: v.Applied},
 		Hits: s.counts.hits.Load(), Waited: s.counts.waited.Load(), Refused: s.counts.refused.Load() + s.counts.shed.Load(),
-		Fills: s.counts.fills.Load(), Drops: s.feed.Losses, Lag: s.feed.Lag(), Unproven: s.keepers.Proofs() == protocol.Expired,
+		Fills: s.counts.fills.Load(), Copies: s.counts.copies.Load(), Drops: s.feed.Losses, Lag: s.feed.Lag(), Unproven: s.keepers.Proofs() == protocol.Expired,
 	}
 	if s.keepers.Guard != nil {
 		status.Guard = s.keepers.Guard.ID

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"bytes"
+	"sync/atomic"
 
 	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/cache/memory"
@@ -14,7 +15,14 @@ const sweepPieces = 24
 
 // sweep removes the entries that filters have outdated. Until it has, every hit must ask those
 // filters. One pass serves all that the node had when it began.
+//
+// It also removes the entries of slots that the node has given up. Eviction would take long to find
+// that nobody reads those any more, and would meanwhile drop rows that are read.
 type sweep struct {
+	// slotsLost asks for a pass. It alone may be touched outside Tick.
+	slotsLost atomic.Bool
+
+	running bool
 	cursor  memory.Cursor
 	filters map[keyspace.Shard][]*fresh.Filtered
 }
@@ -22,10 +30,13 @@ type sweep struct {
 // stepSweep does a little of the work, and reports whether more is left.
 func (c *Cache) stepSweep() bool {
 	w, l := &c.sweep, c.knowledge.Layout()
-	if w.filters == nil && !w.begin(l) {
+	if !w.running && !w.begin(l) {
 		return false
 	}
-	outdated := func(key []byte, meta *memory.Meta) bool {
+	outdated := func(key []byte, slot keyspace.Slot, meta *memory.Meta) bool {
+		if !l.Slots.Set.Has(slot) {
+			return true
+		}
 		r := l.Route(meta.Bucket)
 		return r != nil && fresh.FilterFloor(w.filters[r.Shard], origin.HashKey(key), meta.Lower) != 0
 	}
@@ -33,14 +44,14 @@ func (c *Cache) stepSweep() bool {
 	done := false
 	for piece := 0; piece < sweepPieces && !done; piece++ {
 		w.cursor, done = c.memory.Scan(w.cursor, func(key []byte, entry memory.Ref) {
-			if meta := entry.Meta(); outdated(key, &meta) {
+			if meta := entry.Meta(); outdated(key, entry.Slot(), &meta) {
 				doomed = append(doomed, bytes.Clone(key))
 			}
 		})
 	}
 	for _, key := range doomed {
 		c.memory.Update(string(key), func(old memory.Meta, found bool) (memory.Meta, []byte, memory.Action) {
-			if found && outdated(key, &old) {
+			if found && outdated(key, keyspace.SlotOf(key), &old) {
 				return old, nil, memory.Remove
 			}
 			return old, nil, memory.Keep
@@ -50,7 +61,7 @@ func (c *Cache) stepSweep() bool {
 		for id, filters := range w.filters {
 			c.withShard(id, func(s *shard) { s.feed.Swept(filters) })
 		}
-		*w = sweep{}
+		w.running, w.cursor, w.filters = false, 0, nil
 	}
 	return true
 }
@@ -64,5 +75,6 @@ func (w *sweep) begin(l *fresh.Layout) bool {
 			w.filters[id] = filters
 		}
 	}
-	return w.filters != nil
+	w.running = w.slotsLost.Swap(false) || w.filters != nil
+	return w.running
 }

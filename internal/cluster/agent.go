@@ -70,6 +70,8 @@ type agent struct {
 	unheard map[placement.NodeID]int
 	// overdue counts those for which it could have been removed.
 	overdue map[placement.NodeID]int
+	// choiceOverdue counts the rounds for which the copies could have been changed.
+	choiceOverdue int
 	// ownChores concern this node's records, and sharedChores are any node's to do.
 	ownChores, sharedChores Chores
 	// calm counts the renewals in a row that found every node in touch, by the revision of a key in formerDir.
@@ -170,7 +172,7 @@ func (a *agent) upkeep(ctx context.Context, due *renewal) error {
 	if due == nil {
 		return nil
 	}
-	return a.sharedChores.Run(ctx, a.evict, a.settle, a.forgetDisplaced, a.forgetNames)
+	return a.sharedChores.Run(ctx, a.evict, a.settle, a.forgetDisplaced, a.forgetNames, a.chooseCopies)
 }
 
 func (a *agent) putBackIfBehind(ctx context.Context) error {

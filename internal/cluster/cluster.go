@@ -114,7 +114,7 @@ type Cluster struct {
 func Join(ctx context.Context, options Options) (*Cluster, error) {
 	cfg := options.Config
 	c := &Cluster{
-		self: cfg.Self().ID, log: cmp.Or(options.Logger, slog.Default()), wish: nodeRecord{Node: cfg.Self()},
+		self: cfg.Self().ID, log: cmp.Or(options.Logger, slog.Default()), wish: nodeRecord{Node: cfg.Self(), Chooses: true},
 		changing: semaphore.NewWeighted(1), file: loadedFile(cfg), checkChange: options.CheckChange, checkReach: options.CheckReach, otherPrimary: options.OtherPrimary,
 		complete: options.Complete,
 	}

@@ -172,6 +172,9 @@ func (a *agent) found(ctx context.Context) error {
 				conditions, changes = append(conditions, a.unchanged(c.key, 0)), append(changes, c)
 			}
 		}
+		if fresh {
+			changes = append(changes, put(copiesKey, choice{Default: true, Copies: placement.All}))
+		}
 	})
 	if len(changes) == 0 {
 		return nil

@@ -45,6 +45,8 @@ const (
 	loadedDir = "loaded/"
 	// approvedKey holds an approval.
 	approvedKey = "approved"
+	// copiesKey holds a choice.
+	copiesKey = "copies"
 	// youngKey is there for the first refoundedWithin of a set of records.
 	youngKey = "young"
 	// decidedDir holds a decision for each mark that has ever been set or removed, and for each table that has been dropped on a shard.
@@ -100,6 +102,9 @@ type nodeRecord struct {
 	Warm uint64 `json:"warm,string"`
 	// Copies is that target's.
 	Copies placement.Copies `json:"copies,omitempty"`
+	// Chooses says that the node knows of `copies: auto`, as those of release 0.5 do not. Advice is its word on that.
+	Chooses bool   `json:"chooses,omitempty"`
+	Advice  advice `json:"advice,omitzero"`
 }
 
 type aliveRecord struct {
@@ -208,6 +213,7 @@ type records struct {
 	stamp         stamp
 	deployed      bool
 	defaultCopies placement.Copies
+	choice        choice
 	edited        []config.Safeguard
 	// unknown, unless nil, names a setting of the Spec that this release lacks.
 	unknown  error
@@ -302,6 +308,8 @@ func (r *records) apply(c change) (err error) {
 		r.home, err = decodeOrZero[home](c.value)
 	case c.key == doubtedKey:
 		r.doubted, err = decodeOrZero[doubts](c.value)
+	case c.key == copiesKey:
+		r.choice, err = decodeOrZero[choice](c.value)
 	case c.key == approvedKey:
 		r.approved, err = decodeOrZero[approval](c.value)
 	case c.key == specKey && c.value != nil:

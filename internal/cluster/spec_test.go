@@ -61,7 +61,7 @@ func TestEtcdHoldsNoPasswordAndEveryRecordHasAFormat(t *testing.T) {
 			}
 		}
 	}
-	if len(records) != 11 {
+	if len(records) != 12 {
 		t.Errorf("%d records, want one of each kind", len(records))
 	}
 	for _, kv := range records {

@@ -27,6 +27,8 @@ type View struct {
 	announced Serial
 	// Map is the same pointer for as long as the nodes stay the same.
 	Map *placement.Map
+	// AutoCopies says that the nodes choose the Map's copies.
+	AutoCopies bool
 	// Spec has the operator's out marks applied.
 	Spec   config.Spec
 	Bypass Bypass
@@ -165,6 +167,7 @@ func (s *state) derive(changes []change) {
 		view.FormerLists = r.formerLists()
 	}
 	s.changes.Store(r.edition.Changes)
+	view.AutoCopies = r.copiesSetting() == placement.Auto
 	if nodes, plan := r.members(), r.plan(); plan != old.Map.Plan || !slices.Equal(nodes, old.Map.Nodes) {
 		view.Map = plan.Place(nodes)
 	}

@@ -25,8 +25,8 @@ var (
 // spec returns the store's description, and the passwords that it took out of the URLs.
 func (d *document) spec(f *file) (Spec, map[string]Secret) {
 	spec := Spec{Routing: d.routing(f), Tables: d.tables(f.Tables)}
-	if f.Copies != "" && spec.Copies.UnmarshalText([]byte(f.Copies)) != nil {
-		d.fail("copies", fmt.Sprintf("must be all, or a number from %d to %d", placement.Pair, placement.All))
+	if f.Copies != "" && spec.Copies.Set(f.Copies) != nil {
+		d.fail("copies", fmt.Sprintf("must be auto, all, or a number from %d to %d", placement.Pair, placement.All))
 	}
 	for i, t := range spec.Tables {
 		setting := indexed("tables", i) + ".routing"

@@ -25,6 +25,20 @@ func (s *Server) leavesToOthers(slot keyspace.Slot) bool {
 	return listed && len(m.Serving(slot)) > 0 && !m.Serves(self, slot)
 }
 
+// forwardsUnheld reports whether a key that other nodes serve is read from them, where otherwise the client would be redirected.
+//
+// Under `copies: auto` a node may give up slots at any time, and a client that is not in cluster mode must go on working.
+// Some of a cluster client's connections cannot be told from its. They lose little, since a slot's master holds it under any number of copies.
+func (s *connection) forwardsUnheld(slot keyspace.Slot) bool {
+	options := &s.server.options
+	return !s.inClusterMode && options.Forward != nil && options.ForwardsAll != nil && options.ForwardsAll() && s.server.leavesToOthers(slot)
+}
+
+func (s *connection) okInClusterMode(args [][]byte) {
+	s.inClusterMode = true
+	s.ok(args)
+}
+
 // zone is this node's, by which stock clients can choose among a slot's holders.
 func (s *Server) zone() string {
 	m := s.options.Topology()
@@ -97,7 +111,9 @@ func redisID(id placement.NodeID) string {
 
 func (s *connection) cluster(args [][]byte) {
 	self := redisID(s.server.self())
-	switch sub := word(args[1]); {
+	sub := word(args[1])
+	s.inClusterMode = s.inClusterMode || sub == "slots" || sub == "shards" || sub == "nodes"
+	switch {
 	case sub == "slots":
 		s.server.layout().writeSlots(s.w)
 	case sub == "shards":

@@ -67,9 +67,9 @@ func commandTable() map[string]*command {
 		{name: "exec", arity: 1, unbarred: true, run: (*connection).exec},
 		{name: "discard", arity: 1, unbarred: true, run: (*connection).discard},
 		// Both holders of a slot always answer, so these change nothing.
-		{name: "readonly", arity: 1, run: (*connection).ok},
+		{name: "readonly", arity: 1, run: (*connection).okInClusterMode},
 		{name: "readwrite", arity: 1, run: (*connection).ok},
-		{name: "asking", arity: 1, run: (*connection).ok},
+		{name: "asking", arity: 1, run: (*connection).okInClusterMode},
 
 		{name: "flushall", arity: -1, flag: "write", run: (*connection).refuseWrite},
 		{name: "flushdb", arity: -1, flag: "write", run: (*connection).refuseWrite},

@@ -66,6 +66,9 @@ type connection struct {
 	forwards    context.Context
 	endForwards context.CancelFunc
 
+	// inClusterMode says that the client has sent a command which only those that follow MOVED do.
+	inClusterMode bool
+
 	name         string
 	authFailures int
 	bar          bar

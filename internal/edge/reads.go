@@ -60,6 +60,11 @@ func (s *connection) readOne(key, sessionToken []byte, mode cache.Mode, form for
 	case succeeded(answer):
 		form.write(s.w, answer)
 		answer.Return()
+	case answer.Status == cache.Elsewhere && s.forwardsUnheld(keyspace.SlotOf(key)):
+		r, remote := &reply{form: form}, forwarding{mode: mode, token: string(sessionToken)}
+		s.addForward(&remote, r.expect(key, 0), key)
+		s.forward(remote)
+		s.enqueue(r)
 	default:
 		s.w.Error(s.server.errorFor(answer, keyspace.SlotOf(key), form))
 	}
@@ -100,11 +105,7 @@ func (s *connection) readMany(keys [][]byte, sessionToken []byte, mode cache.Mod
 			failure = s.server.errorFor(&ReplyTooLarge, 0, form)
 		}
 	}
-	forward := func(key []byte) {
-		if w := expect(key); s.enlist(w, remote.cost(key)) {
-			remote.keys, remote.waiters = append(remote.keys, string(key)), append(remote.waiters, w)
-		}
-	}
+	forward := func(key []byte) { s.addForward(&remote, expect(key), key) }
 	for i := 0; i < len(keys) && failure == ""; i++ {
 		if h := s.replyWithHit(keys[i], sessionToken, mode, form); h != nil {
 			written(h.Pass.Status, h.Pass.Token)
@@ -119,7 +120,9 @@ func (s *connection) readMany(keys [][]byte, sessionToken []byte, mode cache.Mod
 			form.write(s.w, answer)
 			answer.Return()
 			written(answer.Status, answer.Token)
-		case answer.Status != cache.Elsewhere || i == 0 && form.followsMoved() && inOneSlot(keys):
+		case answer.Status == cache.Elsewhere && s.forwardsUnheld(keyspace.SlotOf(keys[i])):
+			forward(keys[i])
+		case answer.Status != cache.Elsewhere || (i == 0 && form.followsMoved() && inOneSlot(keys)):
 			// A client that groups keys by slot follows MOVED, and corrects its map.
 			failure = s.server.errorFor(answer, keyspace.SlotOf(keys[i]), form)
 		case s.server.options.Forward == nil:
@@ -167,6 +170,12 @@ func (f *forwarding) cost(key []byte) int {
 		return forwardBytes + len(key) + len(f.token)
 	}
 	return len(key) + len(f.token)
+}
+
+func (s *connection) addForward(remote *forwarding, w *waiter, key []byte) {
+	if s.enlist(w, remote.cost(key)) {
+		remote.keys, remote.waiters = append(remote.keys, string(key)), append(remote.waiters, w)
+	}
 }
 
 func (s *connection) forward(remote forwarding) {

@@ -21,6 +21,8 @@ type Config struct {
 	Zones placement.KeeperZones
 	// Nodes is the number of cache nodes.
 	Nodes int
+	// Map, if set, says which nodes are a slot's homes. Without it every holder is sent every fill.
+	Map *placement.Map
 	// Trial says that the keeper only probes, to find out whether it could stand in for the others.
 	Trial bool
 	// Superseded says that other keepers have a newer list of members, and may need none of this one's locks.
@@ -53,7 +55,7 @@ func (c *Config) forStream() stream.Config {
 
 func (c *Config) forGuard() guard.Config {
 	return guard.Config{
-		Shard: c.Shard, Spec: c.Spec, Rank: c.Rank, Nodes: c.Nodes, FormerLists: c.FormerLists,
+		Shard: c.Shard, Spec: c.Spec, Rank: c.Rank, Nodes: c.Nodes, Map: c.Map, FormerLists: c.FormerLists,
 		Trial: c.Trial, Superseded: c.Superseded, Outgoing: c.Outgoing, Adrift: c.Adrift, Contested: c.Contested, Sole: c.Sole,
 	}
 }

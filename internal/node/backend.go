@@ -28,9 +28,7 @@ func (n *node) Report() admin.Report {
 		Entries: memory.Entries, MemoryBytes: memory.Bytes, MemoryLimit: memory.Limit, Evictions: memory.Evictions,
 		Connections: n.edge.Stats().Connections, PeerDropped: n.mesh.Dropped(), Traffic: n.meter.Counts(), Unwelcome: n.unwelcome(n.placement.Load()),
 	}
-	placed := n.cluster.View().Map
-	report.Copies = placed.Copies()
-	report.CopiesThatFit = n.memory.CopiesThatFit(report.Copies, placed.Held(n.id))
+	n.reportCopies(&report)
 	if settings := n.needRestart.Load(); settings != nil {
 		report.NeedRestart = *settings
 	}
@@ -41,7 +39,7 @@ func (n *node) Report() admin.Report {
 			Fresh: s.Fresh, HorizonAge: now.Sub(max(s.Horizon, n.started)),
 			LagBytes: uint64(s.Lag), Timeline: uint32(s.Applied.Timeline), Applied: s.Applied.LSN.String(),
 			Guard: s.Guard, Buckets: s.Buckets, Unproven: s.Unproven, Distrusted: s.Distrusted, Problems: s.Problems,
-			Counts: admin.Counts{Reads: s.Hits + s.Waited + s.Refused, Hits: s.Hits, Refusals: s.Refused, Fills: s.Fills, Resets: s.Drops},
+			Counts: admin.Counts{Reads: s.Hits + s.Waited + s.Refused, Hits: s.Hits, Refusals: s.Refused, Fills: s.Fills, Copied: s.Copies, Resets: s.Drops},
 		}
 		if r := n.keepers.get(keyspace.Shard(i)); r != nil {
 			r.describe(&shard)

@@ -63,6 +63,7 @@ type node struct {
 	// placement is the map that the cache has been configured with.
 	placement atomic.Pointer[placement.Map]
 	losses    losses
+	advice    atomic.Pointer[advised]
 	ready     atomic.Bool
 	ticker    *ticker
 
@@ -158,9 +159,9 @@ func run(ctx context.Context, cfg *config.Node, logger *slog.Logger, rig Rig) er
 		Cache: reader{n.cache, n.ticker}, Hits: n.cache, Loop: loop, Self: cfg.Name, Topology: n.placement.Load, Forward: forwarder.Read, Heard: n.serves, LostKeepers: n.cache.LostKeepers, AfterMisses: n.mesh.FlushSmall,
 		Cluster: func() *placement.Cluster { return n.cluster.View().Cluster },
 		Split:   n.cache.Split, Primaries: n.cache.Primaries,
-		ShardOf: n.cache.ShardOf,
-		Types:   (&rowTypes{facts: n.cache.Facts}).tables,
-		Meter:   &n.meter, MaxConnections: clientLimit(cfg.Spec), Auth: n.config, TLS: n.config.ServerTLS(), Logger: logger,
+		ShardOf: n.cache.ShardOf, ForwardsAll: n.autoCopies,
+		Types: (&rowTypes{facts: n.cache.Facts}).tables,
+		Meter: &n.meter, MaxConnections: clientLimit(cfg.Spec), Auth: n.config, TLS: n.config.ServerTLS(), Logger: logger,
 	})
 	defer n.edge.Close()
 	go n.reloadOnHangup(ctx, hangups)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/protocol"
@@ -18,7 +19,6 @@ const (
 	// choreTick paces the checks of readiness and of the keepers' configuration.
 	choreTick      = 100 * time.Millisecond
 	sampleInterval = time.Second
-	decayInterval  = 5 * time.Second
 	// readyPatience is how long a sick shard may keep this node from taking over its slots.
 	readyPatience = 5 * time.Second
 )
@@ -92,7 +92,7 @@ func (n *node) relayMisses() {
 }
 
 func (n *node) doChores(ctx context.Context) {
-	chores, samples, decays := time.Tick(choreTick), time.Tick(sampleInterval), time.Tick(decayInterval)
+	chores, samples, decays := time.Tick(choreTick), time.Tick(sampleInterval), time.Tick(memory.DecayInterval)
 	view, changedAt, settled := n.cluster.View(), clock.Now(), false
 	ownership := n.cache.Ownership()
 	n.follow(view)
@@ -121,6 +121,7 @@ func (n *node) doChores(ctx context.Context) {
 				n.ready.Store(n.ready.Load() || n.worthTraffic(now))
 			}
 		case <-samples:
+			n.reviewRoom(view.Map)
 			if key := n.cache.Sample(clock.Now()); key != "" {
 				n.logger.Error("an entry differed from the store, and was removed", "key", key)
 			}

@@ -50,6 +50,10 @@ type Poll struct {
 	// Backlogged says that the node is late in taking this keeper's messages. It then gets only the fills that it asks for.
 	// The others would pile up in the sockets' buffers, where no report can overtake them.
 	Backlogged bool
+	// Shares says that the node takes Hints, and answers a CopyAsk. Those of release 0.5 do not.
+	Shares bool `codec:"ignorable"`
+	// Congested says that this keeper's messages queue on their way. The node would rather have Hints than fills that it has not asked for.
+	Congested bool `codec:"ignorable"`
 	// Astray repeats the latest that the node was told, which a new keeper may be unable to see.
 	Astray []string
 	// Alone repeats what either keeper has seen of a time with no quorum. This one may have been paused throughout.

@@ -44,6 +44,10 @@ type Want struct {
 	Heard clock.Instant
 	// Besides, if set, asks for another member than this one, if there is one.
 	Besides Member
+	// First says that the node knows of no earlier read of the key, on any node. Most such rows are never read again.
+	First bool `codec:"ignorable"`
+	// Holds says that the node has the row, and lacks only a proof. The other holders then have the row too.
+	Holds bool `codec:"ignorable"`
 }
 
 // Terms are what the guard knew of the member when it granted a lease.
@@ -80,7 +84,7 @@ func (t Terms) Result(lease origin.Lease, fill origin.Fill, ownHorizon clock.Ins
 	return result
 }
 
-// Result gives a fill to the owners of its key's slot, and to the nodes that asked for it.
+// Result gives a fill to the nodes that asked for it, and to other holders of its key's slot.
 type Result struct {
 	Member     Member
 	Lease      origin.LeaseID
@@ -119,6 +123,8 @@ type Entry struct {
 	ByPrimary bool
 	// Wanted says that the sender of a copy has been asked for it.
 	Wanted bool
+	// Hot says that it has been asked again, and lately. A full memory makes room for such a copy, and not for the idle ones around it.
+	Hot bool `codec:"ignorable"`
 
 	Shard  keyspace.Shard
 	Bucket keyspace.Bucket

@@ -42,11 +42,14 @@ type Message struct {
 	// From a keeper to a node. A Result is valid only while the message is being received.
 	Report *Report
 	Result *Result `codec:"borrowed"`
+	Hints  *Hints
 
-	// Between the holders of a slot.
+	// Between the holders of a slot. A Copy is valid only while the message is being received.
 	WarmAsk   *WarmAsk
 	WarmReply *WarmReply
 	Uses      *Uses
+	CopyAsk   *CopyAsk
+	Copy      *Copy `codec:"borrowed"`
 }
 
 // ForKeeper reports whether the message is addressed to a keeper rather than to a cache.
@@ -59,7 +62,7 @@ func (m Message) Patience() time.Duration {
 	switch {
 	case !m.Unawaited:
 		return 0
-	case m.Result != nil || m.Uses != nil:
+	case m.Result != nil || m.Hints != nil || m.Uses != nil || m.Copy != nil:
 		return 25 * time.Millisecond // until the next tick of the feed
 	}
 	return 2 * time.Millisecond // until the node's other keepers have had their turn
@@ -104,6 +107,10 @@ func (m Message) Size() int {
 		size += m.Report.Feed.Bytes
 	case m.Uses != nil:
 		size += m.Uses.size()
+	case m.Hints != nil:
+		size += m.Hints.size()
+	case m.Copy != nil:
+		size += m.Copy.Entry.Size()
 	case m.WarmReply != nil:
 		for i := range m.WarmReply.Entries {
 			size += m.WarmReply.Entries[i].Size()

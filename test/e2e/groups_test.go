@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -42,23 +44,98 @@ func TestAReloadChangesTheCopiesWithNoRefill(t *testing.T) {
 	}
 }
 
-func TestStatusSaysWhenRowsThatAreReadDoNotFit(t *testing.T) {
+// readMany reads rows a hundred at a time, and returns the origin reads that this took beyond those of the nodes' monitors.
+func (c *tier) readMany(from, to int) int {
+	began, before := time.Now(), c.shards[0].originReads()
+	for ; from < to; from += 100 {
+		var keys []string
+		for id := from; id < min(from+100, to); id++ {
+			keys = append(keys, tripKey(id))
+		}
+		eventually(c.T, func() error {
+			for _, result := range c.client.GetMany(c.Context(), keys) {
+				if result.Err != nil || result.Row == nil {
+					return fmt.Errorf("got %q (%w)", result.Row, result.Err)
+				}
+			}
+			return nil
+		})
+	}
+	return c.shards[0].originReads() - before - len(c.nodes)*int(1+time.Since(began).Seconds())
+}
+
+func TestRowsThatDoNotFitAreReportedAndAutoMakesRoomForThem(t *testing.T) {
 	t.Parallel()
-	const rows, step = 9000, 300
+	const rows = 6500 // They take a little more than one node's memory.
 	l := quorum.watch().with(bodySchema, "")
-	l.nodes, l.memory = 3, "4MB"
+	l.nodes, l.memory, l.settings = 4, "4MB", "origin_limit: 50000\ncopies: all"
 	c := deploy(t, l)
-	short := func() bool { return strings.Contains(c.command("status"), "short of memory") }
+	says := func(text string) bool { return strings.Contains(c.command("status"), text) }
 	c.stream(rows, 3*rows)
-	if short() {
+	if says("short of memory") {
 		t.Fatal("rows that nobody reads count as a shortage")
 	}
-	for from := 0; from < rows; from += step {
-		c.stream(from, from+step)
-		c.readRange(c.client.Get, from, from+step, 1)
-		c.readRange(c.client.Get, from, from+step, 1)
+	c.stream(0, rows)
+	readUntil := func(text string) {
+		t.Helper()
+		for pass := 0; !says(text); pass++ {
+			if c.readMany(0, rows); pass == 100 {
+				t.Fatalf("the status is:\n%s", c.command("status"))
+			}
+		}
 	}
-	if !short() {
+	readUntil("short of memory, and evicts rows that are being read. Raise memory, or set copies: auto")
+
+	c.settings = "origin_limit: 50000\ncopies: auto"
+	c.reload()
+	const chosen = "Each key is on 2 of 4 nodes, as copies: auto has chosen."
+	readUntil(chosen)
+	eventually(t, func() error {
+		refills := c.readMany(0, rows)
+		return complain(refills <= 0, "%d rows took %d refills", rows, refills)
+	})
+	// The node holds half of these keys, and its client knows nothing of MOVED.
+	if refills := c.readRange(overRESP(c.nodes[0].addr), 0, rows, 50); refills > 20 {
+		t.Errorf("a client that is not in cluster mode caused %d refills", refills)
+	}
+	var gets [][]string
+	for id := range 40 {
+		gets = append(gets, []string{"GET", tripKey(id)})
+	}
+	for id, reply := range pipelined(c.nodes[0].addr, gets) {
+		if reply.err != nil || !strings.Contains(reply.values[0], fmt.Sprintf(`"id":%d,`, id)) {
+			t.Errorf("%s is %+v", tripKey(id), reply)
+		}
+	}
+	moved := func(r respReply) bool { return isReply(r.err, "MOVED") }
+	if replies := pipelined(c.nodes[0].addr, append([][]string{{"CLUSTER", "NODES"}}, gets...)); !slices.ContainsFunc(replies, moved) {
+		t.Errorf("a client in cluster mode was never redirected: %.40v", replies)
+	}
+	if !says(chosen) || says("short of memory") {
 		t.Errorf("the status is:\n%s", c.command("status"))
+	}
+}
+
+func TestARowThatSomeNodeHoldsIsNotReadAgain(t *testing.T) {
+	t.Parallel()
+	const rows = 300
+	l := quorum.watch().with(bodySchema+fmt.Sprintf("; INSERT INTO trips SELECT id, 'x' FROM generate_series(0, %d) id;", rows), "")
+	l.nodes, l.settings = 6, "origin_limit: 50000" // While permits are short, fills go to every holder.
+	c := deploy(t, l)
+	c.awaitCopies(l.nodes)
+	entries := func() int { return int(c.total(func(s admin.Status) uint64 { return uint64(s.Entries) })) }
+	// A busy machine may make a link look congested, or a home look dead, for a few of the rows.
+	const slack = rows / 10
+	first := c.readRange(overRESP(c.nodes[0].addr), 0, rows, 1)
+	if stored := entries(); first < rows || stored > 3*rows+slack {
+		t.Errorf("%d rows took %d origin reads, and have %d entries on six nodes", rows, first, stored)
+	}
+	began, again := time.Now(), 0
+	for _, n := range c.nodes[1:] {
+		again += c.readRange(overRESP(n.addr), 0, rows, 1)
+	}
+	copied := c.total(func(s admin.Status) uint64 { return s.Shards[0].Copied })
+	if again -= l.nodes * int(1+time.Since(began).Seconds()); again > slack || copied == 0 {
+		t.Errorf("the other nodes then made %d origin reads, and %d copies", again, copied)
 	}
 }

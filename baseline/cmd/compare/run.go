@@ -40,7 +40,7 @@ func (s *settings) flags() *pflag.FlagSet {
 	flags.Float64Var(&s.warmup, "warmup", 0, "`seconds` of warm-up (default: the file's)")
 	flags.Float64Var(&s.duration, "duration", 0, "`seconds` to measure, in workloads without faults (default: the file's)")
 	flags.Float64Var(&s.cacheMB, "cache-mb", 0, "replaces the file's cache_mb, for every system")
-	flags.Var(&s.copies, "copies", "Freshet nodes that hold each key: a number, or all (default: as many as the memory allows)")
+	flags.Var(&s.copies, "copies", "Freshet nodes that hold each key: auto, all or a number (default: as many as the memory allows)")
 	flags.IntVar(&s.apps, "apps", 1, "applications, each a process of its own unless there are faults, --pin or --preload")
 	flags.IntVar(&s.nodes, "nodes", 0, "cache servers (default: the file's min_nodes)")
 	flags.IntVar(&s.procs, "procs", 4, "GOMAXPROCS of each process with a generator and a client; 0 leaves Go's default")

@@ -147,9 +147,20 @@ func (s *Shard) InsertCopy(now clock.Instant, entry *protocol.Entry) (had bool) 
 		return now.Sub(s.next.Horizon) < protocol.Usable
 	}
 	l := s.knowledge.Layout()
-	if meta, ok := s.RecognizeCopy(l, entry, 0); ok {
+	// A copy has no horizon of its own, so only this node's proofs can make it fresh.
+	var ownHorizon clock.Instant
+	if flaw.On(flaw.CopyProof) {
+		ownHorizon = now
+	}
+	if flaw.On(flaw.CopyFence) {
+		entry.Lower, entry.Upper = max(entry.Lower, s.next.Applied), max(entry.Upper, s.next.Applied)
+	}
+	if meta, ok := s.RecognizeCopy(l, entry, ownHorizon); ok {
 		if entry.Wanted {
-			s.memory.CountMiss([]byte(entry.Key))
+			s.memory.Expect([]byte(entry.Key))
+		}
+		if entry.Hot {
+			s.memory.Expect([]byte(entry.Key)) // A second miss earns a credit.
 		}
 		s.Insert(now, l, entry, meta)
 	}

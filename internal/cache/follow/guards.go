@@ -3,6 +3,7 @@ package follow
 import (
 	"cmp"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
@@ -17,6 +18,9 @@ const (
 	// A node whose polls are out for backlogAge takes it that the answers wait behind other messages.
 	// Each fill that it is then spared costs another origin read, so it waits until half of a proof's life is gone.
 	backlogAge = 800 * time.Millisecond
+	// A link is congested once its round trips take this much longer than its quickest. Long before a backlog, the
+	// node then does without the fills that it can get from their homes.
+	congestedBy = 40 * time.Millisecond
 )
 
 // pulse tells a keeper that has stopped from one that has nothing to say.
@@ -26,8 +30,8 @@ type pulse struct {
 	awaited, polled clock.Instant
 	roundTrip       time.Duration
 	silent          bool
-	// delay is the mean of the last few round trips, long ones included.
-	delay time.Duration
+	// delay is the mean of the last few round trips, long ones included, and quickest the least of all.
+	delay, quickest time.Duration
 	// answered is when the last poll that has been answered was sent.
 	answered clock.Instant
 }
@@ -52,6 +56,7 @@ func (p *pulse) measure(now, polled clock.Instant) {
 	if polled != 0 {
 		p.answered = max(p.answered, polled)
 		p.delay += (min(now.Sub(polled), time.Second) - p.delay) / 4
+		p.quickest = min(now.Sub(polled), cmp.Or(p.quickest, time.Second))
 		// One answer that was held up must not slow the turn from a keeper that stops next.
 		p.roundTrip += (min(now.Sub(polled), 2*p.roundTrip+time.Millisecond, PollInterval) - p.roundTrip) / 8
 	}
@@ -157,6 +162,29 @@ func (ks *Keepers) IsGuard(k *Link) bool {
 
 // Busy reports whether wants have lately had to wait for this guard's permits.
 func (k *Link) Busy() bool { return k.budget.Busy }
+
+// Queueing is how much of a round trip to the keeper is spent in queues. It is zero unless the link is congested.
+func (k *Link) Queueing() time.Duration {
+	if excess := k.pulse.delay - k.pulse.quickest; excess >= congestedBy {
+		return excess
+	}
+	return 0
+}
+
+// Congested reports whether the link to any keeper that answers is.
+func (ks *Keepers) Congested() bool {
+	return slices.ContainsFunc(ks.links, func(k *Link) bool { return !k.pulse.silent && k.Queueing() > 0 })
+}
+
+// RoundTrip is the longest usual one to a keeper that answers.
+func (ks *Keepers) RoundTrip() (longest time.Duration) {
+	for _, k := range ks.links {
+		if !k.pulse.silent {
+			longest = max(longest, k.pulse.roundTrip)
+		}
+	}
+	return longest
+}
 
 // Await notes that a read waits for the keeper's answer.
 func (k *Link) Await(now clock.Instant) { k.pulse.await(now) }

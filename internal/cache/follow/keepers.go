@@ -280,6 +280,7 @@ func (ks *Keepers) newPoll(now clock.Instant, k *Link, need wal.LSN) *protocol.P
 	poll.Lineage = ks.shard.lineageFor(now, k)
 	poll.Follow, poll.Listens = k.follow, k != ks.source
 	poll.Backlogged = k.pulse.backlogged(now, ks.pollInterval)
+	poll.Shares, poll.Congested = true, k.Queueing() > 0
 	poll.Partner, poll.Opinion = ks.partner(now, k), ks.opinion(now, k)
 	ks.addTickets(k, poll)
 	return poll

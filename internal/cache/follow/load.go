@@ -271,7 +271,7 @@ func (s *Shard) insertSaved(layout *fresh.Layout, table string, row *SavedRow) b
 	// The row has stayed the same since the node caught up. To say so lets it outlive a failover or a lapse.
 	v.Lower(key, &meta, max(s.loading.caughtUp, s.Facts.Since, layout.Route(row.Bucket).From, v.History.Began()))
 	if row.Wanted {
-		s.memory.CountMiss(key)
+		s.memory.Expect(key)
 	}
 	s.memory.Update(row.Key, func(old memory.Meta, found bool) (memory.Meta, []byte, memory.Action) {
 		if found && s.live(layout, keyspace.SlotOf(key), key, &old) && v.Tracks(key, &old) {

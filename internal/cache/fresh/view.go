@@ -120,7 +120,7 @@ func (k *Knowledge) Export(key []byte, ref memory.Ref) (_ protocol.Entry, tracke
 	}
 	table, _ := keyspace.TableName(string(key))
 	return protocol.Entry{
-		Key: string(key), Row: bytes.Clone(ref.Stored()), Absent: meta.Absent, TooLarge: meta.TooLarge, Wanted: ref.Wanted(), ByPrimary: v.ByPrimary,
+		Key: string(key), Row: bytes.Clone(ref.Stored()), Absent: meta.Absent, TooLarge: meta.TooLarge, Wanted: ref.Wanted(), Hot: ref.Hot(), ByPrimary: v.ByPrimary,
 		Shard: v.Shard, Bucket: meta.Bucket, Epoch: l.Route(meta.Bucket).Epoch,
 		System: v.History.System, Timeline: v.History.Timeline, Fingerprint: v.Catalog.FingerprintOf(table), Drops: drops,
 		Booted: v.Booted, Lower: through, Upper: max(through, meta.Upper), Since: meta.Upper,

@@ -113,7 +113,6 @@ func (p *partition) sweepProbation() {
 	switch {
 	case r.dead():
 	case p.deservesMain(r.usage(), size):
-		p.policy.exiles.readmit(p.hasher.hash(r.key()))
 		to := p.reserve(&p.main, size)
 		p.account(to, r.usage(), size)
 		p.move(at, to, size)

@@ -17,6 +17,7 @@ import (
 	"bytes"
 	"hash/maphash"
 	"math"
+	"time"
 	"unsafe"
 
 	"github.com/dchest/siphash"
@@ -106,6 +107,12 @@ func (r Ref) Holds(absent bool, row []byte) bool {
 // Wanted reports whether somebody has asked for the entry.
 func (r Ref) Wanted() bool { return r.record().usage().wanted() }
 
+// Hot reports whether the entry has been read since its first miss, and within the last five minutes.
+func (r Ref) Hot() bool {
+	u := r.record().usage()
+	return u.hasCredit() && r.now-u.lastUsed() <= tick(5*time.Minute/DecayInterval)
+}
+
 // Heat is the bit length of the key's recent use count, which Decay halves.
 func (r Ref) Heat() uint8 { return r.record().usage().decayed(r.now).heat() }
 
@@ -131,13 +138,43 @@ func (s *Memory) Peek(key []byte) (Ref, bool) {
 	return Ref{p, at, s.now()}, true
 }
 
-// CountMiss notes that somebody wants a key that has no entry. It returns how often that has lately
+// CountMiss notes that a reader of this node wants a key that has no entry. It returns how often that has lately
 // happened, up to a few times, which stands in for an entry's Heat.
 func (s *Memory) CountMiss(key []byte) (heat uint8) {
 	p, h := s.locate(key)
+	s.policy.exiles.missed(h, s.now())
+	return uint8(p.amendNote(h, note.missed).misses())
+}
+
+// Expect notes that another node's reader wants a key, whose row is about to be stored here.
+func (s *Memory) Expect(key []byte) {
+	p, h := s.locate(key)
+	p.amendNote(h, note.missed)
+}
+
+// ExpectElsewhere notes that another node's reader wants a key, whose row other nodes have been given.
+func (s *Memory) ExpectElsewhere(key []byte) {
+	p, h := s.locate(key)
 	p.readLock()
 	defer p.mu.RUnlock()
-	return uint8(p.misses.add(h))
+	if _, _, found := p.find(h, key); !found {
+		p.misses.change(h, func(n note) note { return n.missed() | hintedBit })
+	}
+}
+
+// Past is what the store remembers of a key that has no entry. It may have forgotten the key, or mistake it for another.
+type Past struct {
+	// Misses counts those of all nodes, up to a few.
+	Misses int
+	// Hinted says that other nodes were given the row, and Evicted that this one had it after somebody had asked for it.
+	Hinted, Evicted bool
+}
+
+// Past looks a key's up.
+func (s *Memory) Past(key []byte) Past {
+	p, h := s.locate(key)
+	n := p.amendNote(h, func(n note) note { return n })
+	return Past{Misses: n.misses(), Hinted: n&hintedBit != 0, Evicted: n&evictedBit != 0}
 }
 
 // Action is what Update does with an entry.
@@ -180,12 +217,9 @@ func (s *Memory) Update(key string, decide func(old Meta, found bool) (Meta, []b
 	}
 }
 
-// Decay halves every use count, without visiting them. Called every five seconds, it makes the Heat
+// Decay halves every use count, without visiting them. Called every DecayInterval, it makes the Heat
 // of a key about 1 at a read in ten seconds, 3 or 4 at one a second, and 6 or 7 at ten a second.
-func (s *Memory) Decay() {
-	s.policy.tick.Add(1)
-	s.policy.exiles.forgetIdle(s.now())
-}
+func (s *Memory) Decay() { s.policy.tick.Add(1) }
 
 func (s *Memory) now() tick { return s.policy.now() }
 
@@ -233,8 +267,8 @@ func (h hash) position() uint32 { return uint32(h >> 32) }
 func (h hash) low() uint32      { return uint32(h & math.MaxUint32) }
 func (h hash) tag() uint32      { return h.low() & tagMask }
 
-// fingerprint leaves the low two bits for a count.
-func (h hash) fingerprint() uint16 { return uint16(h.low() << 2) }
+// fingerprint is a note that has no facts.
+func (h hash) fingerprint() note { return note(h.low() << 4) }
 
 // hasher resists keys that were chosen to collide. Go's own hash is quicker, but only a keyed one
 // is the same in another process.

@@ -113,15 +113,20 @@ func (p *partition) countUses(at offset, now tick, uses uint32) (hadNoCredit boo
 	return !before.hasCredit()
 }
 
+func (p *partition) amendNote(h hash, change func(note) note) note {
+	p.readLock()
+	defer p.mu.RUnlock()
+	return p.misses.change(h, change)
+}
+
 func (p *partition) insert(h hash, key []byte, meta Meta, row []byte, now tick) {
 	if p.closed {
 		return
 	}
-	u := firstUsage(p.misses.count(h), now)
+	past := p.misses.change(h, func(n note) note { return n &^ (hintedBit | evictedBit) })
+	u := firstUsage(past.misses(), now)
 	a := p.arenaFor(u, recordSize(key, meta, row))
-	if a == &p.main {
-		p.policy.exiles.readmit(h)
-	}
+	p.policy.exiles.readmit(h)
 	if p.indexFull() {
 		p.growIndex()
 	}

@@ -77,42 +77,67 @@ func firstUsage(misses int, now tick) usage {
 	return u.charged()
 }
 
-// missTable remembers keys that were asked for and not there. It tells a fill from a row that
-// nobody asked for, and a key that keeps coming back from one that a scan touched. Each set is a
-// queue of four 16-bit notes: a fingerprint, and a count of up to maxMisses.
+// missTable remembers keys that have no entry here, and that somebody has asked for. It tells a fill from a row that
+// nobody asked for, a key that keeps coming back from one that a scan touched, and a row that another node may hold
+// from one that only the origin has. Each set is a queue of four notes.
 type missTable []atomic.Uint64
 
+// note is what a missTable knows of one key. From the top:
+//
+//	12 bits  the key's fingerprint
+//	 1 bit   evicted: this node has had the row
+//	 1 bit   hinted: other nodes were given it
+//	 2 bits  misses, up to maxMisses
+type note uint16
+
 const (
-	maxMisses    = 3
+	maxMisses       = 3
+	hintedBit  note = 4
+	evictedBit note = 8
+	noteFacts       = evictedBit | hintedBit | maxMisses
+
 	noteBits     = 16
 	missSetBytes = 8
 )
 
-// find returns the hash's set and its contents, and the count and place of its note, if any.
-func (t missTable) find(h hash) (set *atomic.Uint64, notes uint64, count, shift int) {
-	set = &t[home(h.position(), len(t))]
-	notes = set.Load()
+func (n note) misses() int { return int(n & maxMisses) }
+
+func (n note) missed() note {
+	if n.misses() < maxMisses {
+		n++
+	}
+	return n
+}
+
+// find returns the key's note, and its place in a set. A key that has none gets a blank one, and the place -1.
+func find(set uint64, h hash) (n note, shift int) {
 	for ; shift < 64; shift += noteBits {
-		if note := uint16(notes >> shift); note&^maxMisses == h.fingerprint() {
-			return set, notes, int(note & maxMisses), shift
+		if n = note(set >> shift); n&^noteFacts == h.fingerprint() && n&noteFacts != 0 {
+			return n, shift
 		}
 	}
-	return set, notes, 0, 0
+	return h.fingerprint(), -1
 }
 
-func (t missTable) count(h hash) int {
-	_, _, count, _ := t.find(h)
-	return count
+func (t missTable) set(h hash) *atomic.Uint64 { return &t[home(h.position(), len(t))] }
+
+func (t missTable) get(h hash) note {
+	n, _ := find(t.set(h).Load(), h)
+	return n
 }
 
-// add needs only the read lock. Of two misses at the same instant one may go unnoted. It returns the new count.
-func (t missTable) add(h hash) int {
-	set, notes, count, shift := t.find(h)
+// change needs only the read lock. Of two changes to a set at the same instant, one may be lost. It returns the new note.
+func (t missTable) change(h hash, change func(note) note) note {
+	set := t.set(h)
+	notes := set.Load()
+	old, shift := find(notes, h)
+	next := change(old)
 	switch {
-	case count == 0:
-		set.Store(notes<<noteBits | uint64(h.fingerprint()) | 1)
-	case count < maxMisses:
-		set.Store(notes + 1<<shift)
+	case next == old:
+	case shift < 0:
+		set.Store(notes<<noteBits | uint64(next))
+	default:
+		set.Store(notes ^ uint64(old^next)<<shift)
 	}
-	return min(count+1, maxMisses)
+	return next
 }

@@ -1,4 +1,7 @@
-// Package sibling tells a slot's other holders which entries are being read, or they would evict them as unread.
+// Package sibling is what the holders of a slot do for each other. They give each other rows, so that one which some node
+// holds is not asked of the origin. And they tell each other which entries are being read, or they would evict them as unread.
+//
+// Nothing here decides whether a row may be stored or served. A copy passes the fence of package follow, as a fill does.
 package sibling
 
 import (
@@ -18,7 +21,11 @@ type Siblings struct {
 
 	placement atomic.Pointer[placement.Map]
 	uses      uses
+	peers     peers
 }
 
 // Configure takes the placement.
-func (s *Siblings) Configure(m *placement.Map) { s.placement.Store(m) }
+func (s *Siblings) Configure(m *placement.Map) {
+	s.peers.forgetOthers(m)
+	s.placement.Store(m)
+}

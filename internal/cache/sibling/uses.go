@@ -95,6 +95,15 @@ func (s *Siblings) TakeUses(uses *protocol.Uses) {
 	}
 }
 
+// TakeHints remembers that other holders have some rows.
+func (s *Siblings) TakeHints(hints *protocol.Hints, held *keyspace.SlotSet) {
+	for _, key := range hints.Keys {
+		if k := []byte(key); held.Has(keyspace.SlotOf(k)) {
+			s.Memory.ExpectElsewhere(k)
+		}
+	}
+}
+
 func (s *Siblings) takeUse(key []byte) {
 	if ref, ok := s.Memory.Peek(key); ok {
 		if ref.CountUse() && s.relays(key) {

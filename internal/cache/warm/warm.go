@@ -106,6 +106,13 @@ func (w *Warmer) Done() bool {
 	return w.placement != nil && (!w.pending || w.sample.suffices)
 }
 
+// Cold reports whether a slot has yet to be copied.
+func (w *Warmer) Cold(slot keyspace.Slot) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.cold.Has(slot)
+}
+
 // Start takes a placement.
 func (w *Warmer) Start(now clock.Instant, m *placement.Map) {
 	w.mu.Lock()

@@ -94,6 +94,7 @@ func TestOnlyChangesFillsCopiesAndUsesDependOnTheInput(t *testing.T) {
 			}
 		}
 		want.Result, got.Result, want.Uses, got.Uses = nil, nil, nil, nil
+		want.Copy, got.Copy, want.Hints, got.Hints = nil, nil, nil, nil
 		if want.WarmReply != nil {
 			want.WarmReply.Entries, got.WarmReply.Entries = nil, nil
 		}

@@ -58,9 +58,9 @@ type Node struct {
 	firstSent clock.Instant
 	clock     clockBridge
 	arrivals  arrivals
-	// backlogged and opinion are as in its last poll.
-	backlogged bool
-	opinion    protocol.Opinion
+	// These are as in its last poll.
+	backlogged, shares, congested bool
+	opinion                       protocol.Opinion
 
 	// reportDue says that a report should go out even if it has nothing new.
 	reportDue bool
@@ -106,6 +106,12 @@ func (n *Node) Holds(slot keyspace.Slot) bool { return n.slots != nil && n.slots
 
 // Backlogged reports whether it is to get only the fills that it asks for.
 func (n *Node) Backlogged() bool { return n.backlogged }
+
+// Shares is as in protocol.Poll.
+func (n *Node) Shares() bool { return n.shares }
+
+// Congested is too.
+func (n *Node) Congested() bool { return n.congested }
 
 // Spread is about how many nodes like this one it takes to hold every slot.
 func (n *Node) Spread() int { return max(n.spread, 1) }

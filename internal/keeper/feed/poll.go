@@ -38,6 +38,7 @@ func (f *Feed) Polled(now clock.Instant, n *Node, poll *protocol.Poll) {
 	}
 	n.follows = poll.Follow != 0 && !poll.Listens
 	n.backlogged, n.opinion = poll.Backlogged, poll.Opinion
+	n.shares, n.congested = poll.Shares, poll.Congested
 	n.unapplied.release(poll.Applied)
 	n.facts, n.noted, n.scoutFrom = poll.Facts, poll.Noted, cmp.Or(poll.ScoutFrom, n.scoutFrom)
 	f.nodes.passOn(poll.Drops)

@@ -45,6 +45,8 @@ type demand struct {
 	since clock.Instant
 	// besides is a member whose fill of the key is to be checked against another's.
 	besides protocol.Member
+	// first and held are the First and Holds of its first want. narrowed says that some holders were not sent its result.
+	first, held, narrowed bool
 
 	askers []asker
 	weight uint8
@@ -111,7 +113,7 @@ func (gd *Guard) Wanted(now clock.Instant, n *feed.Node, want *protocol.Want) {
 		if want.Wait == 0 || !ls.hasRoom(modest, background) {
 			return
 		}
-		d = &demand{key: want.Key, need: want.Need, since: now, besides: want.Besides}
+		d = &demand{key: want.Key, need: want.Need, since: now, besides: want.Besides, first: want.First, held: want.Holds}
 		d.background = background
 		ls.demands[want.Key], ls.all = d, append(ls.all, d)
 		heap.Push(&ls.queue, d)
@@ -157,7 +159,8 @@ func outdated(now clock.Instant, n *feed.Node, want *protocol.Want) bool {
 
 // linger is how long a served demand's result answers a node's want.
 func (gd *Guard) linger(d *demand, n *feed.Node, want *protocol.Want) time.Duration {
-	if want.Heard >= d.current.filledAt && (d.askedBy(n) || n.Holds(keyspace.SlotOf([]byte(d.key)))) {
+	wasSent := d.askedBy(n) || (!d.narrowed && n.Holds(keyspace.SlotOf([]byte(d.key))))
+	if wasSent && want.Heard >= d.current.filledAt {
 		return resultLinger
 	}
 	return gd.longestLinger(d.current)

@@ -17,6 +17,7 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -32,6 +33,7 @@ type Config struct {
 	Shard       keyspace.Shard
 	Spec        config.Shard
 	Rank, Nodes int
+	Map         *placement.Map
 	FormerLists [][]string
 
 	Trial, Superseded, Outgoing, Adrift, Contested, Sole bool
@@ -72,6 +74,8 @@ type Guard struct {
 	locked  lockedTables
 	debts   debts
 	skipped skipped
+	// hints are the keys that have been narrowed since the last Sweep.
+	hints []string
 	// These two follow the primary of a shard of one member.
 	quiet     quiet
 	ended     ended
@@ -101,6 +105,7 @@ func (gd *Guard) Sweep(now clock.Instant, aside bool, partner protocol.Opinion) 
 	gd.rights.aside, gd.rights.partner = aside, partner
 	gd.sweepLeases(now)
 	gd.skipped.sweep(now)
+	gd.sendHints()
 	gd.yieldIfIsolated(now)
 	gd.offerShare(now)
 }

@@ -57,6 +57,9 @@ func (s *skipped) sweep(now clock.Instant) {
 func (gd *Guard) distribute(now clock.Instant, g *grant) {
 	d := g.demand
 	slot, key := keyspace.SlotOf([]byte(d.key)), keyHash(xxhash.Sum64String(d.key))
+	if gd.narrow(now, g, slot) {
+		return
+	}
 	lacking, left := gd.mayLack(now, d, key), nodeSet(0)
 	for place, n := range gd.nodes.All() {
 		lacks := lacking&nodeAt(place) != 0 && n.Holds(slot)

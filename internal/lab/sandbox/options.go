@@ -43,7 +43,7 @@ type Options struct {
 	Nodes int
 	// Zones is the number over which nodes and members are dealt. Each has an etcd server. Zero means one.
 	Zones int
-	// Copies is the nodes' setting. Zero leaves it out of their files, which means all.
+	// Copies is the nodes' setting. Zero leaves it out of their files, which means auto.
 	Copies placement.Copies
 	// PeerRoundTrip is added between nodes.
 	PeerRoundTrip time.Duration

@@ -64,6 +64,7 @@ var budgets = map[string]check.Alarms{
 	"TestRandomFaultsWhileScouting":                                                                    {check.Unwatched: 216, check.Twins: 372, check.Failover: 688},                // 30, 26, 213
 	"TestRandomFaultsWhileTablesAreDropped":                                                            {check.Unwatched: 102, check.Twins: 172, check.Failover: 296},                // 1, 29, 118
 	"TestRandomFaultsWhileThePrimaryIsAlone":                                                           {check.Unwatched: 81, check.Twins: 135, check.Failover: 215},                 // 13, 3, 5
+	"TestRandomFaultsWithShortMemory":                                                                  {check.Unwatched: 81, check.Twins: 435, check.Failover: 575},                 // 19, 130, 236
 	"TestRandomFaultsWithFullCopies":                                                                   {check.Unwatched: 102, check.Twins: 254, check.Failover: 284},                // 17, 74, 34
 	"TestRandomFaultsWithLookups/addresses":                                                            {check.Unwatched: 23, check.Twins: 37, check.Failover: 52},                   // 0, 0, 0
 	"TestRandomFaultsWithLookups/changing_copies":                                                      {check.Unwatched: 23, check.Twins: 37, check.Failover: 84},                   // 0, 0, 16

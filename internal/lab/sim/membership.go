@@ -12,6 +12,7 @@ import (
 type membership struct {
 	nodes  []placement.Node
 	plan   placement.Plan
+	auto   autoCopies
 	bypass []keyspace.Shard
 	// current is nil after a change, until somebody asks.
 	current *placement.Map

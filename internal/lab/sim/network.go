@@ -52,6 +52,9 @@ func (w *World) send(from *node, toID placement.NodeID, message protocol.Message
 	if w.network.watch != nil {
 		w.network.watch(from.id, toID, message)
 	}
+	if copied := message.Copy; copied != nil && copied.Held && copied.Asked != 0 {
+		w.counts.Copied++
+	}
 	if w.isCut(path{from: from, to: to}) || w.Chance(weather) {
 		return
 	}

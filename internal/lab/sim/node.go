@@ -25,7 +25,7 @@ const (
 	busyTick      = 4 * ms
 	idleTick      = 20 * ms
 	choreInterval = time.Second
-	decayInterval = 5 * time.Second
+	decayInterval = memory.DecayInterval
 	readyPatience = 2 * time.Second
 	// restartStagger is how long the second keeper goes on with an old list of members.
 	restartStagger = 3 * time.Second
@@ -59,6 +59,9 @@ type process struct {
 	// believed has the latest entry that it has seen of each shard, and settings the settings that it follows.
 	believed []entry
 	settings []int
+
+	// view is the map that it follows.
+	view *placement.Map
 
 	notified                    bool
 	changedAt, choreAt, decayAt virtual.Time
@@ -143,7 +146,7 @@ func (p *process) runner(shard keyspace.Shard) *runner {
 func (p *process) follow() {
 	w := p.world
 	view := w.membership.view()
-	p.notified, p.changedAt = false, w.Now()
+	p.view, p.notified, p.changedAt = view, false, w.Now()
 	var runners []*runner
 	for _, shard := range w.store.Shards {
 		p.believe(shard, w.entries[shard.Number])
@@ -160,7 +163,7 @@ func (p *process) follow() {
 // keep starts, reconfigures or stops the process's keeper of a shard, and returns the one that runs.
 func (p *process) keep(shard *pgmodel.Shard, view *placement.Map) *runner {
 	r, e := p.runner(shard.Number), p.believed[shard.Number]
-	cfg := keeper.Config{Shard: shard.Number, Spec: p.world.spec.Shards[shard.Number], Nodes: len(view.Nodes), Zones: view.KeeperZones(shard.Number, p.node.id)}
+	cfg := keeper.Config{Shard: shard.Number, Spec: p.world.spec.Shards[shard.Number], Nodes: len(view.Nodes), Map: view, Zones: view.KeeperZones(shard.Number, p.node.id)}
 	cfg.Rank, cfg.Record, cfg.FormerLists = slices.Index(view.Keepers(shard.Number), p.node.id), e.record, e.formerLists()
 	switch {
 	case r == nil && cfg.Rank < 0:
@@ -215,6 +218,7 @@ func (p *process) tick() {
 	if w.Now() >= p.choreAt {
 		p.choreAt = w.Now() + choreInterval
 		p.shareAccounts()
+		p.reviewRoom()
 		if key := p.cache.Sample(p.now()); key != "" && !w.membersDiffer {
 			w.checker.Failf(check.Answers, "%s found that its entry for %s differed from the store", p.node.id, key)
 		}

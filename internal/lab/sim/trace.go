@@ -36,6 +36,12 @@ func (p *process) describe(m protocol.Message) string {
 			text += fmt.Sprintf(" feed %v..%v horizon=%v %s", f.From, f.To, age(f.Horizon), describeCommits(f.Commits))
 		}
 		return text
+	case m.Hints != nil:
+		return text + fmt.Sprint("hints ", m.Hints.Keys)
+	case m.CopyAsk != nil:
+		return text + "ask for a copy of " + m.CopyAsk.Key
+	case m.Copy != nil:
+		return text + fmt.Sprintf("copy held=%t %s", m.Copy.Held, describeEntry(m.Copy.Entry))
 	case m.WarmReply != nil:
 		for _, entry := range m.WarmReply.Entries {
 			text += "copy " + describeEntry(entry) + "; "

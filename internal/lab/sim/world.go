@@ -31,7 +31,7 @@ type Setup struct {
 	Nodes, Buckets, Keys int
 	OriginLimit          int
 	Lookups              pgmodel.Lookups
-	// Copies defaults to two.
+	// Copies defaults to two, and may be Auto.
 	Copies placement.Copies
 	// Zones, if set, is the number of zones over which nodes and members are dealt. The first member is in FirstZone.
 	Zones, FirstZone int
@@ -100,6 +100,8 @@ type Counts struct {
 	Hits, UsualHits, Waited, Refused, Redirected, Lost, Writes, Faults, RecordReads int
 	// LookupHits are among Hits, and TooLong counts the lists that were refused for their length.
 	LookupHits, TooLong int
+	// Copied counts the rows that nodes gave each other on request.
+	Copied int
 	// Loaded counts the saved rows that nodes have taken.
 	Loaded int
 	// Ticketed is among Writes. TicketHits counts the hits of reads that brought a ticket.
@@ -200,7 +202,7 @@ func (w *World) build(setup Setup) {
 		w.spec.Shards = append(w.spec.Shards, spec)
 	}
 	w.entries = make([]entry, len(w.store.Shards))
-	w.membership.plan = placement.Steady(setup.Copies)
+	w.membership.setCopies(setup.Copies)
 	w.network = newNetwork(w.Loop)
 	for range setup.Nodes {
 		w.addNode()

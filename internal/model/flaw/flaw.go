@@ -10,6 +10,8 @@ type Flaw string
 // The flaws, each named after the rule it removes.
 const (
 	Fence        Flaw = "fence"        // an outside entry is stored whatever changed meanwhile
+	CopyFence    Flaw = "copy-fence"   // another holder's row is taken to be as new as the node's own feed
+	CopyProof    Flaw = "copy-proof"   // another holder's row is taken to be fresh when it arrives
 	Horizon      Flaw = "horizon"      // entries are served without a proof of freshness
 	Token        Flaw = "token"        // a read's token is not checked
 	Limit        Flaw = "limit"        // leases are granted without permits

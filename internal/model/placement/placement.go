@@ -21,6 +21,8 @@ import (
 const (
 	// Owners is how many nodes keep a shard.
 	Owners = 2
+	// Homes is how many of a slot's holders are sent every fill. They are the first that are Serving it.
+	Homes = 2
 	// MostKeepers bounds a shard's usual keepers and its reserves together.
 	MostKeepers = 2 * Owners
 	// GroupSlots is how many adjacent slots are placed together, which bounds CLUSTER SLOTS

@@ -91,13 +91,6 @@ func refusalFindings(total Rates, rates map[string]float64) (findings []Finding)
 	return findings
 }
 
-func memoryRemedy(copiesThatFit int) string {
-	if copiesThatFit < int(placement.Pair) {
-		return "Raise memory, or add nodes and set copies: 2."
-	}
-	return fmt.Sprintf("Raise memory, or set copies: %d and reload.", copiesThatFit)
-}
-
 func (s Status) nodeFindings() (findings []Finding) {
 	add := func(problem, remedy string) {
 		findings = append(findings, Finding{Degraded, string(s.Node), problem, remedy})
@@ -113,9 +106,7 @@ func (s Status) nodeFindings() (findings []Finding) {
 	if s.Unwelcome != "" {
 		add("it is not ready: "+s.Unwelcome, "")
 	}
-	if s.CopiesThatFit < s.Copies {
-		add("it is short of memory, and evicts rows that are being read", memoryRemedy(s.CopiesThatFit))
-	}
+	findings = append(findings, s.MemoryFindings()...)
 	if s.Mismatched > 0 {
 		add(fmt.Sprintf("%d of %d compared entries differed from the store", s.Mismatched, s.Compared), "Its log names them; freshet drop clears a table.")
 	}

@@ -99,6 +99,7 @@ func collectShard(m series, s ShardStatus, self placement.NodeID) {
 	m.counter("shard_reads", s.Reads, "Reads. A hedged one counts at both nodes.")
 	m.counter("shard_hits", s.Hits, "Reads answered from memory.")
 	m.counter("shard_refusals", s.Refusals, "Reads refused with a retryable error.")
+	m.counter("shard_copies", s.Copied, "Missing rows that another node supplied, in place of the origin.")
 	m.counter("shard_fills", s.Fills, "Fills that reads on this node waited for. One origin read can count at several nodes.")
 	m.counter("shard_resets", s.Resets, "Times that the entries of the shard, or of one of its tables, were dropped.")
 	m.counter("shard_permits", s.Spent, "What this keeper has spent of the origin limit. Add up the nodes.")

@@ -57,6 +57,8 @@ func PrintStatus(w io.Writer, replies []Reply[Status]) error {
 	findings = slices.Concat(shardFindings(shards), refusalFindings(total, refusals), gathered(findings))
 	if len(answered) > 0 {
 		findings = append(findings, answered[0].bypassFindings()...)
+		row()
+		row(answered[0].DescribeCopies())
 	}
 
 	if len(findings) > 0 {

@@ -72,6 +72,8 @@ type Report struct {
 	// Copies is how many nodes hold each key. CopiesThatFit is fewer while rows that are being read do not fit.
 	Copies        int `json:"copies"`
 	CopiesThatFit int `json:"copies_that_fit"`
+	// AutoCopies says that the nodes have chosen Copies.
+	AutoCopies bool `json:"auto_copies"`
 	// Connections is the number of open client connections.
 	Connections int `json:"connections"`
 	// PeerDropped counts messages to other nodes that were discarded unsent.
@@ -149,6 +151,7 @@ type Counts struct {
 	Hits     uint64 `json:"hits"`
 	Refusals uint64 `json:"refusals"`
 	Fills    uint64 `json:"fills"`
+	Copied   uint64 `json:"copied"`
 	// Resets counts the times that entries of the shard were dropped.
 	Resets uint64 `json:"resets"`
 }

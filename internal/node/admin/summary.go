@@ -80,7 +80,7 @@ func (s *ShardStatus) merge(other ShardStatus, from placement.NodeID) {
 	s.Admission.merge(other.Admission)
 	s.Counts = Counts{
 		Reads: s.Reads + other.Reads, Hits: s.Hits + other.Hits, Refusals: s.Refusals + other.Refusals,
-		Fills: s.Fills + other.Fills, Resets: s.Resets + other.Resets,
+		Fills: s.Fills + other.Fills, Copied: s.Copied + other.Copied, Resets: s.Resets + other.Resets,
 	}
 	s.Spent, s.Queued, s.Rates = s.Spent+other.Spent, s.Queued+other.Queued, s.Rates.plus(other.Rates)
 	for _, problem := range other.Problems {
