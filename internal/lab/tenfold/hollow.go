@@ -57,7 +57,7 @@ func (h *hollow) Takes(_ placement.NodeID, message *protocol.Message) bool {
 	if message.Report != nil {
 		*message = withoutCommits(*message)
 	}
-	return true
+	return message.Hints == nil
 }
 
 func withoutCommits(message protocol.Message) protocol.Message {
@@ -99,6 +99,8 @@ func (h *hollow) miss(send func(placement.NodeID, []protocol.Message)) {
 			}
 			if asks {
 				want := &protocol.Want{Sent: now, Key: string(id.appendKey(nil)), Wait: time.Second, Weight: 1}
+				// A hollow home has no row to spread when a key is read again. So as many fills as would be spread go to all at once.
+				want.First = !repeat && float64(scramble(int64(id))%1000) >= 1000*h.Repeats
 				wants[guards[shard]] = append(wants[guards[shard]], protocol.Message{Shard: shard, Registration: protocol.Registration(h.registration.Load()), Want: want})
 			}
 		}
