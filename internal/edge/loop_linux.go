@@ -28,6 +28,8 @@ type loops struct {
 	// The first active of started take connections.
 	started       []*loop
 	active, limit int
+	// home is the node's loop, if clients do not share it. While it has little to do, they may have one loop past the limit.
+	home *loop
 	// turn counts the connections dealt out.
 	turn int
 
@@ -54,7 +56,11 @@ func newLoops(home *reactor.Loop, processors int) *loops {
 	if spare < 1 && home != nil {
 		return &loops{started: []*loop{{Loop: home, borrowed: true, input: make([]byte, readBytes)}}, active: 1, limit: 1}
 	}
-	return &loops{limit: min(max(spare, 1), maxLoops)}
+	p := &loops{limit: min(max(spare, 1), maxLoops)}
+	if home != nil && spare < maxLoops {
+		p.home = &loop{Loop: home}
+	}
+	return p
 }
 
 // sendMisses has the round's misses leave together, after its hits have.
@@ -111,25 +117,47 @@ func (p *loops) activate(count int) error {
 func (p *loops) balance(now clock.Instant, links map[*connection]link) float64 {
 	var busiest, total float64
 	for _, l := range p.started {
-		busy := l.Busy()
-		share := float64(busy-l.wasBusy) / float64(now.Sub(p.balancedAt))
-		l.wasBusy, total, busiest = busy, total+share, max(busiest, share)
+		share := l.busyShare(now.Sub(p.balancedAt))
+		total, busiest = total+share, max(busiest, share)
 	}
+	most := p.most(now.Sub(p.balancedAt))
 	p.balancedAt = now
 
 	want := p.active
 	switch {
 	case busiest > crowdedShare:
-		want, p.neededAt = max(p.active, min(2*p.active, p.limit, len(links))), now
+		want, p.neededAt = max(p.active, min(2*p.active, len(links))), now
 	case total >= calmShare*float64(p.active-1):
 		p.neededAt = now
 	case now.Sub(p.neededAt) >= calmFor:
 		want, p.neededAt = max(1, int(total/calmShare)+1), now
 	}
-	if want != p.active && p.activate(want) == nil {
+	if want = min(want, most); want != p.active && p.activate(want) == nil {
 		p.deal(links)
 	}
 	return total / float64(p.limit)
+}
+
+// busyShare returns how much of the time since its last call the loop was awake.
+func (l *loop) busyShare(elapsed time.Duration) float64 {
+	was := l.wasBusy
+	l.wasBusy = l.Busy()
+	return float64(l.wasBusy-was) / float64(elapsed)
+}
+
+// most returns how many loops may take connections. The node's loop and its goroutines can share a processor while the feed is light.
+func (p *loops) most(elapsed time.Duration) int {
+	if p.home == nil {
+		return p.limit
+	}
+	light := calmShare
+	if p.active > p.limit {
+		light = crowdedShare
+	}
+	if p.home.busyShare(elapsed) < light && !p.home.Swamped() {
+		return p.limit + 1
+	}
+	return p.limit
 }
 
 func (p *loops) deal(links map[*connection]link) {

@@ -67,7 +67,7 @@ func TestABusyLoopGetsCompanyUntilItIsCalmAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer home.Close()
-	p, links := newLoops(home, 6), map[*connection]link{new(connection): new(netLink), new(connection): new(netLink), new(connection): new(netLink)}
+	p, links := newLoops(home, 4), map[*connection]link{new(connection): new(netLink), new(connection): new(netLink), new(connection): new(netLink)}
 	if err := p.activate(1); err != nil {
 		t.Fatal(err)
 	}
@@ -75,14 +75,16 @@ func TestABusyLoopGetsCompanyUntilItIsCalmAgain(t *testing.T) {
 	// The loop's work is real, and the clock is not: a share of one is whatever time it took.
 	now := clock.Now()
 	p.balance(now, links)
-	busySpell := func(l *loop) {
-		l.Post(func() { time.Sleep(10 * time.Millisecond) })
-		for l.Busy()-l.wasBusy < 10*time.Millisecond {
-			time.Sleep(time.Millisecond)
-		}
-		for _, other := range p.started {
-			if other != l {
-				other.wasBusy = time.Minute // or a pause of the machine would count as its work
+	busySpell := func(busy ...*loop) {
+		for _, l := range append(slices.Clone(p.started), p.home) {
+			if !slices.Contains(busy, l) {
+				l.wasBusy = time.Minute // or a pause of the machine would count as its work
+				continue
+			}
+			l.wasBusy = l.Busy()
+			l.Post(func() { time.Sleep(10 * time.Millisecond) })
+			for l.Busy()-l.wasBusy < 10*time.Millisecond {
+				time.Sleep(time.Millisecond)
 			}
 		}
 		now = now.Add(10 * time.Millisecond)
@@ -93,6 +95,9 @@ func TestABusyLoopGetsCompanyUntilItIsCalmAgain(t *testing.T) {
 	}
 	if busySpell(p.started[1]); p.active != 3 {
 		t.Fatalf("%d loops for three clients, after another", p.active)
+	}
+	if busySpell(p.started[1], p.home); p.active != 2 {
+		t.Fatalf("%d loops on four processors, though the node's own is busy", p.active)
 	}
 	if p.balance(now.Add(time.Hour), links); p.active != 1 {
 		t.Fatalf("%d loops after a calm one", p.active)

@@ -109,8 +109,8 @@ func (l *Loop) Busy() time.Duration { return time.Duration(l.busy.Load()) }
 // Swamped reports whether a round has lately been long.
 func (l *Loop) Swamped() bool { return readClock() < instant(l.swampedUntil.Load()) }
 
-// started counts the process's loops.
-var started atomic.Int32
+// unparked counts the process's loops that have a processor, awake or asleep.
+var unparked atomic.Int32
 
 // anySwampedUntil is the last swampedUntil of any of them.
 var anySwampedUntil atomic.Int64
@@ -118,8 +118,8 @@ var anySwampedUntil atomic.Int64
 // AnySwamped reports whether one of the process's loops is.
 func AnySwamped() bool { return readClock() < instant(anySwampedUntil.Load()) }
 
-// crowded reports whether the loops could take every processor.
-func (l *Loop) crowded() bool { return started.Load() >= l.processors }
+// crowded reports whether the loops have every processor.
+func (l *Loop) crowded() bool { return unparked.Load() >= l.processors }
 
 // processorWanted reports whether the loop must not sleep on its processor. The tasks that a swamped loop has
 // let go are dozens of goroutines, and would queue for the few that no loop holds. See journal/real-size.md.
@@ -138,8 +138,8 @@ func (l *Loop) interrupt() {
 func (l *Loop) run() {
 	defer close(l.done)
 	defer l.close()
-	started.Add(1)
-	defer started.Add(-1)
+	unparked.Add(1)
+	defer unparked.Add(-1)
 	for idle := l.linger; ; {
 		now := readClock()
 		l.endRound(now)
@@ -147,11 +147,12 @@ func (l *Loop) run() {
 		if !ok {
 			return
 		}
+		var ready readiness
 		if timeout > 0 && (idle >= l.linger || l.processorWanted(now)) {
-			l.park(timeout)
-			l.yielded, timeout = readClock(), 0
+			ready = l.sleepParked(timeout)
+		} else {
+			ready = l.sleep(min(timeout, longestNap))
 		}
-		ready := l.sleep(min(timeout, longestNap))
 		l.woke = readClock()
 		// Naps add up only while each runs its full length. Any other sleep had some work at its end.
 		if slept := l.woke - now; slept >= longestNap && !ready.clients {
@@ -162,6 +163,18 @@ func (l *Loop) run() {
 		l.round(ready)
 		l.yield()
 	}
+}
+
+// sleepParked is sleep without the processor. A busy loop finds that it need not sleep at all.
+func (l *Loop) sleepParked(timeout time.Duration) readiness {
+	if ready := l.sleep(0); len(l.clients.ready) > 0 {
+		return ready
+	}
+	unparked.Add(-1)
+	l.park(timeout)
+	unparked.Add(1)
+	l.yielded = readClock()
+	return l.sleep(0)
 }
 
 // endRound notes how long the loop was awake.
