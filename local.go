@@ -12,6 +12,7 @@ import (
 	"github.com/freshet/freshet/internal/client/dispatch"
 	"github.com/freshet/freshet/internal/client/local"
 	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/token"
 )
 
 // localPatience is how long Connect waits for the machine's own node, if it has others to turn to.
@@ -47,16 +48,21 @@ func startLocally(ctx context.Context, settings dispatch.Options) (*dispatch.Dis
 	return dispatcher, reader, nil
 }
 
+// localSource is the client's local reader, or one of its batches.
+type localSource interface {
+	Read(key string, session *token.Session, buffer *[]byte) (row []byte, ok bool)
+}
+
 // readLocally answers a read from the memory of the machine's own node, if that can prove it.
-func (c *Client) readLocally(ctx context.Context, request dispatch.Request, key string, buffer *[]byte) ([]byte, bool) {
+func (c *Client) readLocally(ctx context.Context, from localSource, request dispatch.Request, key string, buffer *[]byte) ([]byte, bool) {
 	if c.local == nil || request.Mode == read.Strict || ctx.Err() != nil {
 		return nil, false
 	}
 	if c.observe == nil {
-		return c.local.Read(key, request.Session, buffer)
+		return from.Read(key, request.Session, buffer)
 	}
 	start := time.Now()
-	row, ok := c.local.Read(key, request.Session, buffer)
+	row, ok := from.Read(key, request.Session, buffer)
 	if ok {
 		c.observe(Observation{Context: ctx, Key: key, Took: time.Since(start)})
 	}
@@ -64,14 +70,14 @@ func (c *Client) readLocally(ctx context.Context, request dispatch.Request, key 
 }
 
 // keepLocally is readLocally for a row that the caller may keep.
-func (c *Client) keepLocally(ctx context.Context, request dispatch.Request, key string) ([]byte, bool) {
-	return c.readLocally(ctx, request, key, new([]byte))
+func (c *Client) keepLocally(ctx context.Context, from localSource, request dispatch.Request, key string) ([]byte, bool) {
+	return c.readLocally(ctx, from, request, key, new([]byte))
 }
 
 var lentRows = sync.Pool{New: func() any { return new([]byte) }}
 
 // lendLocally is readLocally for a row that is valid only during a callback.
-func (c *Client) lendLocally(ctx context.Context, request dispatch.Request, key string, index int, to dispatch.Receiver) bool {
+func (c *Client) lendLocally(ctx context.Context, from localSource, request dispatch.Request, key string, index int, to dispatch.Receiver) bool {
 	if c.local == nil {
 		return false
 	}
@@ -83,7 +89,7 @@ func (c *Client) lendLocally(ctx context.Context, request dispatch.Request, key 
 	}
 	buffer := lentRows.Get().(*[]byte)
 	defer lentRows.Put(buffer)
-	row, ok := c.readLocally(ctx, request, key, buffer)
+	row, ok := c.readLocally(ctx, from, request, key, buffer)
 	if ok {
 		to.Receive(index, row, nil)
 	}
@@ -117,15 +123,17 @@ func (r remainder) place(index int) int {
 }
 
 // sift offers each key to answered, and returns those that it did not take.
-func (c *Client) sift(keys []string, answered func(index int) bool) (rest remainder) {
+func (c *Client) sift(keys []string, answered func(from localSource, index int) bool) (rest remainder) {
 	if c.local == nil {
 		return remainder{keys: keys}
 	}
-	for i, prefetched := 0, 0; i < len(keys); i++ {
-		if i == prefetched {
-			prefetched += c.local.Prefetch(keys[i:])
+	batch := c.local.Begin()
+	defer batch.End()
+	for i, expected := 0, 0; i < len(keys); i++ {
+		if i == expected {
+			expected += batch.Expect(keys[i:])
 		}
-		if !answered(i) {
+		if !answered(batch, i) {
 			rest.keys, rest.places = append(rest.keys, keys[i]), append(rest.places, i)
 		}
 	}

@@ -116,7 +116,7 @@ func (f oneCallback) Receive(_ int, row []byte, err error)      { f(row, err) }
 func (f manyCallback) Receive(index int, row []byte, err error) { f(index, row, err) }
 
 func (c *Client) get(ctx context.Context, request dispatch.Request, key string) (Row, error) {
-	if row, ok := c.keepLocally(ctx, request, key); ok {
+	if row, ok := c.keepLocally(ctx, c.local, request, key); ok {
 		return row, nil
 	}
 	var result Result
@@ -126,8 +126,8 @@ func (c *Client) get(ctx context.Context, request dispatch.Request, key string) 
 
 func (c *Client) getMany(ctx context.Context, request dispatch.Request, keys []string) []Result {
 	results := make([]Result, len(keys))
-	rest := c.sift(keys, func(i int) (ok bool) {
-		results[i].Row, ok = c.keepLocally(ctx, request, keys[i])
+	rest := c.sift(keys, func(from localSource, i int) (ok bool) {
+		results[i].Row, ok = c.keepLocally(ctx, from, request, keys[i])
 		return ok
 	})
 	c.dispatcher.Wait(ctx, request, func(i int, row []byte, err error) { results[rest.place(i)] = Result{row, err} }, rest.keys...)
@@ -135,13 +135,15 @@ func (c *Client) getMany(ctx context.Context, request dispatch.Request, keys []s
 }
 
 func (c *Client) getAsync(ctx context.Context, request dispatch.Request, key string, done Callback) {
-	if !c.lendLocally(ctx, request, key, 0, oneCallback(done)) {
+	if !c.lendLocally(ctx, c.local, request, key, 0, oneCallback(done)) {
 		c.dispatcher.Submit(ctx, request, oneCallback(done), key)
 	}
 }
 
 func (c *Client) getManyAsync(ctx context.Context, request dispatch.Request, keys []string, each ManyCallback) {
-	rest := c.sift(keys, func(i int) bool { return c.lendLocally(ctx, request, keys[i], i, manyCallback(each)) })
+	rest := c.sift(keys, func(from localSource, i int) bool {
+		return c.lendLocally(ctx, from, request, keys[i], i, manyCallback(each))
+	})
 	receiver := manyCallback(each)
 	if rest.places != nil {
 		receiver = func(i int, row Row, err error) { each(rest.place(i), row, err) }

@@ -79,9 +79,7 @@ func (r *Reader) Find(key []byte, into *Glimpse) bool {
 	return found
 }
 
-// Prefetch lets the lookups of some keys wait for memory together. It takes the first few, and
-// returns how many.
-func (r *Reader) Prefetch(keys [][]byte) int {
-	var guesses [prefetchGroup]guess
-	return len(r.memory.prefetch(keys, guesses[:]))
+// GlimpseNext is Memory.GlimpseNext. Where it fails, Aim and Find may not.
+func (r *Reader) GlimpseNext(b *Batch, key []byte, g *Glimpse) bool {
+	return r.memory.GlimpseNext(b, key, g)
 }

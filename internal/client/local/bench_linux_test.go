@@ -74,6 +74,26 @@ func BenchmarkHit(b *testing.B) {
 		_, ok := r.Read(key, session, &buffer)
 		return ok
 	})
+	b.Run("borrowed, 16 at a time", func(b *testing.B) {
+		var group [16]string
+		buffer, next, missed := make([]byte, 2*len(body)), 0, 0
+		for done := 0; done < b.N; done += len(group) {
+			for i := range group {
+				group[i], next = keys[next*keyBytes:][:keyBytes], (next+1)%drawn
+			}
+			batch := r.Begin()
+			batch.Expect(group[:])
+			for _, key := range group {
+				if _, ok := batch.Read(key, nil, &buffer); !ok {
+					missed++
+				}
+			}
+			batch.End()
+		}
+		if missed > b.N/100+10 {
+			b.Errorf("%d of %d reads were not answered", missed, b.N)
+		}
+	})
 	run("kept", drawn, func(key string, _ []byte) bool {
 		_, ok := r.Read(key, nil, new([]byte))
 		return ok

@@ -2,7 +2,6 @@ package local
 
 import (
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"unsafe"
 
@@ -18,15 +17,63 @@ import (
 // node may have died in mid-write.
 const tries = 3
 
-// scratch is what one read needs. Its stripe spreads the counts of readers over cache lines.
-type scratch struct {
+// batchKeys share their waits for memory, and a reading of the clock.
+const batchKeys = 32
+
+// Batch is what the reads of one call share. One goroutine uses it, until it calls End.
+type Batch struct {
+	reader *Reader
+	// at is nil while there is no memory to read.
+	at *attachment
+	// stripe spreads the counts of readers over cache lines.
+	stripe int
+	hits   uint64
+	// ahead has the keys that are expected, unless the read is alone.
+	ahead memory.Batch
+	keys  [][]byte
+
 	read    board.Read
 	pass    board.Pass
+	scratch board.Scratch
 	glimpse memory.Glimpse
-	stripe  int
 }
 
-var scratches = sync.Pool{New: func() any { return &scratch{stripe: rand.IntN(stripes)} }}
+var batches = sync.Pool{New: func() any { return &Batch{stripe: rand.IntN(stripes)} }}
+
+// Begin returns a batch that expects no key yet.
+func (r *Reader) Begin() *Batch {
+	b := batches.Get().(*Batch)
+	b.reader, b.pass.Scratch = r, &b.scratch
+	return b
+}
+
+// End gives the batch up.
+func (b *Batch) End() {
+	if b.hits > 0 {
+		b.reader.hits[b.stripe].Add(b.hits)
+	}
+	clear(b.keys)
+	b.ahead.Expect(nil)
+	b.reader, b.at, b.hits, b.keys, b.read, b.glimpse.Row = nil, nil, 0, b.keys[:0], board.Read{}, nil
+	batches.Put(b)
+}
+
+// Expect says which keys will be read next, and that their reads have begun. It takes the first few, and returns how many.
+func (b *Batch) Expect(keys []string) (taken int) {
+	clear(b.keys)
+	b.keys = b.keys[:0]
+	for _, key := range keys[:min(len(keys), batchKeys)] {
+		b.keys = append(b.keys, readOnly(key))
+	}
+	b.ahead.Expect(b.keys)
+	if b.at = b.reader.attached.Load(); b.at != nil {
+		b.noteArrival()
+	}
+	return len(b.keys)
+}
+
+// noteArrival may come before a read takes its session's token, since board.Hit passes no token for being older than a proof.
+func (b *Batch) noteArrival() { b.read.Arrived = b.reader.clock.NotBeforeNow().Add(b.at.ahead) }
 
 // Read makes a bounded read, or a session's if there is one, and reports whether it could.
 // The row is nil if there is none. Otherwise it is a copy in buffer, which grows as needed.
@@ -35,46 +82,67 @@ func (r *Reader) Read(key string, session *token.Session, buffer *[]byte) (row [
 	if at == nil {
 		return nil, false
 	}
-	s := scratches.Get().(*scratch)
-	at.entries.Aim(readOnly(key), &s.glimpse)
-	var sent token.Sent
-	s.read.Mode = read.Bounded
-	if session != nil {
-		s.read.Mode, sent = read.Session, session.Begin()
-	}
-	s.read.Key, s.read.Token, s.read.Arrived = readOnly(key), readOnly(sent.Text), r.clock.NotBeforeNow().Add(at.ahead)
-	row, ok = at.try(s, key, buffer)
-	if !at.current() {
-		ok = false
-		wake.Up(r.outdated)
-	}
-	runtime.KeepAlive(at)
-	if ok = ok && (session == nil || session.Advance(sent, s.pass.Token)); ok {
-		r.countHit(key, s)
-	}
-	s.read.Key, s.read.Token, s.glimpse.Row = nil, nil, nil
-	scratches.Put(s)
+	b := r.Begin()
+	b.at = at
+	at.entries.Aim(readOnly(key), &b.glimpse)
+	b.noteArrival()
+	row, ok = b.Read(key, session, buffer)
+	b.End()
 	return row, ok
+}
+
+// Read is Reader.Read for the next key that the batch expects.
+func (b *Batch) Read(key string, session *token.Session, buffer *[]byte) (row []byte, ok bool) {
+	if b.at == nil {
+		return nil, false
+	}
+	var sent token.Sent
+	b.read.Mode = read.Bounded
+	if session != nil {
+		b.read.Mode, sent = read.Session, session.Begin()
+	}
+	b.read.Key, b.read.Token = readOnly(key), readOnly(sent.Text)
+	row, ok = b.at.try(b, key, buffer)
+	if !b.at.current() {
+		ok = false
+		wake.Up(b.reader.outdated)
+	}
+	if ok = ok && (session == nil || session.Advance(sent, b.pass.Token)); ok {
+		b.countHit(key)
+	}
+	return row, ok
+}
+
+// find reports whether the read's key has an entry. Either way, that counts only if the glimpse holds.
+func (b *Batch) find(firstTry bool) bool {
+	entries := b.at.entries
+	if alone := len(b.keys) == 0; firstTry && !alone {
+		if entries.GlimpseNext(&b.ahead, b.read.Key, &b.glimpse) {
+			return true
+		}
+		entries.Aim(b.read.Key, &b.glimpse)
+	}
+	return entries.Find(b.read.Key, &b.glimpse)
 }
 
 // try reads the row and all that proves it in one window, in which the entry did not change. So it
 // cannot pass an old row for a position that the node reached by replacing it.
-func (at *attachment) try(s *scratch, key string, buffer *[]byte) (row []byte, ok bool) {
+func (at *attachment) try(b *Batch, key string, buffer *[]byte) (row []byte, ok bool) {
 	// A record that is read in mid-change can point anywhere.
 	defer func() { ok = recover() == nil && ok }()
-	g := &s.glimpse
-	for range tries {
-		found := at.entries.Find(s.read.Key, g)
+	g := &b.glimpse
+	for try := range tries {
+		found := b.find(try == 0)
 		if !g.Held() {
 			continue
 		} else if !found {
 			return nil, false
 		}
-		if _, proved := at.board.Hit(g.Slot, &g.Meta, &s.read, &s.pass); !proved {
+		if _, proved := at.board.Hit(g.Slot, &g.Meta, &b.read, &b.pass); !proved {
 			return nil, false
 		}
 		var copied []byte
-		if s.pass.Status == read.Found {
+		if b.pass.Status == read.Found {
 			copied, *buffer = at.label(*buffer, g.Row, key)
 		}
 		if g.Held() {
@@ -84,28 +152,12 @@ func (at *attachment) try(s *scratch, key string, buffer *[]byte) (row []byte, o
 	return nil, false
 }
 
-// Prefetch lets the coming reads of some keys wait for memory together. It takes the first few, and
-// returns how many.
-func (r *Reader) Prefetch(keys []string) (taken int) {
-	var batch [32][]byte
-	taken = min(len(keys), len(batch))
-	if at := r.attached.Load(); at != nil {
-		defer func() { _ = recover() }()
-		for i := range taken {
-			batch[i] = readOnly(keys[i])
-		}
-		at.entries.Prefetch(batch[:taken])
-		runtime.KeepAlive(at)
-	}
-	return taken
-}
-
-func (r *Reader) countHit(key string, s *scratch) {
-	r.hits[s.stripe].Add(1)
+func (b *Batch) countHit(key string) {
+	b.hits++
 	if rand.Uint32()%mapping.SampleEvery == 0 {
-		r.sampled.add(key)
-	} else if s.glimpse.AtRisk() {
-		r.atRisk.add(key)
+		b.reader.sampled.add(key)
+	} else if b.glimpse.AtRisk() {
+		b.reader.atRisk.add(key)
 	}
 }
 

@@ -27,6 +27,7 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/column"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -42,8 +43,13 @@ func eventually(t testing.TB, what string, holds func() bool) {
 
 func versionOf(row []byte) wal.LSN { return wal.LSN(binary.LittleEndian.Uint64(row)) }
 
+// source is a Reader or a Batch.
+type source interface {
+	Read(key string, session *token.Session, buffer *[]byte) ([]byte, bool)
+}
+
 // checked reads a key, and fails the test unless the row is whole.
-func checked(t *testing.T, r *Reader, key string, atLeast wal.LSN) (version wal.LSN, ok bool) {
+func checked(t *testing.T, r source, key string, atLeast wal.LSN) (version wal.LSN, ok bool) {
 	session := tokenAt(atLeast)
 	if atLeast == 0 {
 		session = nil
@@ -71,7 +77,12 @@ func TestRowsAreWholeWhileTheNodeWritesPausesAndDies(t *testing.T) {
 	for seed := range uint64(min(4, runtime.GOMAXPROCS(0))) {
 		reading.Go(func() {
 			for random := rand.New(rand.NewPCG(seed, 3)); ctx.Err() == nil && !t.Failed(); runtime.Gosched() {
-				r.Prefetch([]string{someKey(random), hotKey})
+				batch, keys := r.Begin(), []string{someKey(random), hotKey, someKey(random)}
+				batch.Expect(keys)
+				for _, key := range keys[random.IntN(2):] { // one that is left out spoils the others' guesses
+					checked(t, batch, key, 0)
+				}
+				batch.End()
 				checked(t, r, someKey(random), 0)
 				// The node reaches this position by replacing the row.
 				if seen, ok := checked(t, r, hotKey, 0); ok {
@@ -392,11 +403,32 @@ func FuzzDamagedMapping(f *testing.F) {
 			}
 			copy(part[random.IntN(len(part)):], damage)
 		}
-		r.Prefetch(keys)
+		batch := r.Begin()
+		defer batch.End()
+		batch.Expect(keys)
 		for i, key := range keys {
-			if row, _ := r.Read(key, tokenAt(wal.LSN(2*i+1)), new([]byte)); len(row) > int(geometry.Limit) {
-				t.Fatalf("a row of %d bytes", len(row))
+			for _, from := range []source{r, batch} {
+				if row, _ := from.Read(key, tokenAt(wal.LSN(2*i+1)), new([]byte)); len(row) > int(geometry.Limit) {
+					t.Fatalf("a row of %d bytes", len(row))
+				}
 			}
 		}
 	})
+}
+
+func TestABatchAnswersWhatLoneReadsDo(t *testing.T) {
+	n, r := inProcess(t, 1<<20)
+	keys := []string{hotKey, "t:never stored", hotKey}
+	batch := r.Begin()
+	defer batch.End()
+	if taken := batch.Expect(keys); taken != len(keys) {
+		t.Fatalf("the batch took %d keys", taken)
+	}
+	for i, key := range keys {
+		version, ok := checked(t, batch, key, 0)
+		if want, exists := checked(t, r, key, 0); ok != exists || version != want || ok != (key == hotKey) {
+			t.Errorf("read %d gave version %d, %v; want %d, %v", i, version, ok, want, exists)
+		}
+		n.commit(hotKey)
+	}
 }
