@@ -10,6 +10,7 @@ import (
 	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/list"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/placement"
@@ -139,7 +140,7 @@ func (c *Cache) ReceiveAll(now clock.Instant, from placement.NodeID, batch []pro
 				keys = append(keys, copied.Entry.Key)
 			}
 		}
-		c.memory.Prefetch(keys)
+		c.memory.PrefetchMissing(keys)
 		for i := range group {
 			c.Receive(now, from, group[i])
 		}
@@ -172,7 +173,7 @@ func (s *fills) resulted(now clock.Instant, result *protocol.Result) {
 	wq := s.waiting.queues[entry.Key]
 	if usable && !s.cache.Claims(now, result) && (wq != nil || !s.alreadyHas(now, entry)) {
 		if wq == nil {
-			s.cache.memory.Expect([]byte(entry.Key))
+			s.cache.memory.Expect(keyspace.View(entry.Key))
 		}
 		s.feed.Insert(now, l, entry, meta)
 	}
@@ -209,7 +210,7 @@ func (s *fills) alreadyHas(now clock.Instant, entry *protocol.Entry) bool {
 	if s.keepers.Behind(now) {
 		return false
 	}
-	key := []byte(entry.Key)
+	key := keyspace.View(entry.Key)
 	ref, ok := s.cache.memory.Peek(key)
 	if !ok {
 		return false

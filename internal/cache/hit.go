@@ -16,6 +16,9 @@ func (c *Cache) Try(read *Read, answer *Answer) bool {
 			}
 			return true
 		}
+		if read.Asker.Background {
+			return c.shed(read, c.memory.Expect(read.Key), answer) // A job's misses are no reason to change the copies.
+		}
 		return c.shed(read, c.memory.CountMiss(read.Key), answer)
 	}
 	slot := ref.Slot()

@@ -113,7 +113,7 @@ func (c *Cache) takeCopies(now clock.Instant, entries []protocol.Entry) (taken w
 		for i := range group {
 			keys[i] = group[i].Key
 		}
-		c.memory.Prefetch(keys[:len(group)])
+		c.memory.PrefetchMissing(keys[:len(group)])
 		for i := range group {
 			c.withShard(group[i].Shard, func(s *shard) {
 				if s.feed.InsertCopy(now, &group[i]) {

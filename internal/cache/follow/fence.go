@@ -98,18 +98,18 @@ func (s *Shard) Recognize(l *fresh.Layout, entry *protocol.Entry, ownHorizon clo
 	sameTable := entry.System == s.next.History.System && entry.Fingerprint == s.Facts.Catalog.FingerprintOf(table)
 	ofKnownRun := (s.undone == 0 || entry.Booted != s.undone) && s.heardOf(entry.Booted)
 	discarded := s.next.Lineage.Discarded(entry.Booted, entry.Upper) || s.mayPrecedeRollback(&meta)
-	return meta, sameOwner && sameTable && ofKnownRun && !discarded && s.next.Keeps([]byte(entry.Key), &meta)
+	return meta, sameOwner && sameTable && ofKnownRun && !discarded && s.next.Keeps(keyspace.View(entry.Key), &meta)
 }
 
 // Insert stores a recognized outside entry, unless it is behind the feed or the stored entry.
 func (s *Shard) Insert(now clock.Instant, l *fresh.Layout, entry *protocol.Entry, meta memory.Meta) {
-	slot := keyspace.SlotOf([]byte(entry.Key))
+	slot := keyspace.SlotOf(keyspace.View(entry.Key))
 	if !s.follows(l, slot) {
 		return
 	}
 	passes := meta.Lower >= s.Need(entry.Key)
 	s.memory.Update(entry.Key, func(old memory.Meta, found bool) (memory.Meta, []byte, memory.Action) {
-		live := found && s.live(l, slot, []byte(entry.Key), &old)
+		live := found && s.live(l, slot, keyspace.View(entry.Key), &old)
 		switch {
 		case flaw.On(flaw.Fence):
 		case live && old.Lower >= meta.Upper && old.Lower > meta.Lower:
@@ -137,7 +137,7 @@ func (s *Shard) RecognizeCopy(l *fresh.Layout, entry *protocol.Entry, ownHorizon
 		s.copiedByPrimary = max(s.copiedByPrimary, entry.Lower)
 		s.sayByPrimary()
 	}
-	return meta, ok && entry.Drops >= s.drops.Of(table).Count && s.follows(l, keyspace.SlotOf([]byte(entry.Key))) &&
+	return meta, ok && entry.Drops >= s.drops.Of(table).Count && s.follows(l, keyspace.SlotOf(keyspace.View(entry.Key))) &&
 		(meta.Lower >= s.Need(entry.Key) || flaw.On(flaw.Fence))
 }
 
@@ -157,10 +157,10 @@ func (s *Shard) InsertCopy(now clock.Instant, entry *protocol.Entry) (had bool) 
 	}
 	if meta, ok := s.RecognizeCopy(l, entry, ownHorizon); ok {
 		if entry.Wanted {
-			s.memory.Expect([]byte(entry.Key))
+			s.memory.Expect(keyspace.View(entry.Key))
 		}
 		if entry.Hot {
-			s.memory.Expect([]byte(entry.Key)) // A second miss earns a credit.
+			s.memory.Expect(keyspace.View(entry.Key)) // A second miss earns a credit.
 		}
 		s.Insert(now, l, entry, meta)
 	}
@@ -174,12 +174,12 @@ func (s *Shard) Predates(entry *protocol.Entry) bool {
 
 // Tracks reports whether a key has an entry that is Tracked, so that all it can lack is a newer proof.
 func (s *Shard) Tracks(key string) bool {
-	ref, ok := s.memory.Peek([]byte(key))
+	ref, ok := s.memory.Peek(keyspace.View(key))
 	if !ok {
 		return false
 	}
 	defer ref.Release()
-	return s.Tracked([]byte(key), ref)
+	return s.Tracked(keyspace.View(key), ref)
 }
 
 // Tracked reports whether reads may use a key's entry, and the feed keeps it current.

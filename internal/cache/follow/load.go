@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unsafe"
 
 	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/cache/memory"
@@ -187,7 +186,7 @@ func (l *loading) notes() bool { return l != nil && l.caughtUp != 0 && !flaw.On(
 
 func (l *loading) noteKey(key string) {
 	if l.notes() {
-		l.keys[origin.HashKey(bytesOf(key))] = struct{}{}
+		l.keys[origin.HashKey(keyspace.View(key))] = struct{}{}
 	}
 }
 
@@ -210,9 +209,6 @@ func (l *loading) named(table string, key []byte) bool {
 	return byKey || byTable || slices.ContainsFunc(l.filters, func(f origin.Filter) bool { return f.Has(hash) })
 }
 
-// bytesOf spares a key that is only read its copy.
-func bytesOf(key string) []byte { return unsafe.Slice(unsafe.StringData(key), len(key)) }
-
 // TakeSaved stores those of some saved rows that are still true. It takes none unless the node has caught up, and says why if it never will.
 func (ks *Keepers) TakeSaved(now clock.Instant, rows []SavedRow, tally *Tally) (taken bool, abandoned string) {
 	s, layout := ks.shard, ks.shard.knowledge.Layout()
@@ -228,7 +224,7 @@ func (ks *Keepers) TakeSaved(now clock.Instant, rows []SavedRow, tally *Tally) (
 		row := &rows[i]
 		table, _ := keyspace.TableName(row.Key)
 		switch {
-		case l.named(table, bytesOf(row.Key)):
+		case l.named(table, keyspace.View(row.Key)):
 			tally.Changed++
 		case s.insertSaved(layout, table, row):
 			tally.Loaded++
@@ -249,7 +245,7 @@ func (ks *Keepers) readyForSaved(layout *fresh.Layout) bool {
 
 // insertSaved offers a row that nothing has named as a copy of the applied position, and reports whether it was fit to store.
 func (s *Shard) insertSaved(layout *fresh.Layout, table string, row *SavedRow) bool {
-	saved, v, key := s.loading.saved, &s.next, bytesOf(row.Key)
+	saved, v, key := s.loading.saved, &s.next, keyspace.View(row.Key)
 	known := slices.IndexFunc(saved.Tables, func(t SavedTable) bool { return t.Name == table })
 	if known < 0 {
 		return false

@@ -146,10 +146,10 @@ func (s *Memory) CountMiss(key []byte) (heat uint8) {
 	return uint8(p.amendNote(h, note.missed).misses())
 }
 
-// Expect notes that another node's reader wants a key, whose row is about to be stored here.
-func (s *Memory) Expect(key []byte) {
+// Expect is CountMiss for a miss that says nothing of this store's size, such as another node's.
+func (s *Memory) Expect(key []byte) (heat uint8) {
 	p, h := s.locate(key)
-	p.amendNote(h, note.missed)
+	return uint8(p.amendNote(h, note.missed).misses())
 }
 
 // ExpectElsewhere notes that another node's reader wants a key, whose row other nodes have been given.

@@ -36,13 +36,21 @@ func (b *Batch) Expect(keys [][]byte) { b.keys, b.next = keys, 0 }
 const PrefetchKeys = 16
 
 // Prefetch makes the next Update of each key faster, by waiting for all their entries together.
-func (s *Memory) Prefetch(keys []string) {
+func (s *Memory) Prefetch(keys []string) { s.prefetchStrings(keys, new([PrefetchKeys]guess)) }
+
+// PrefetchMissing is Prefetch for keys that probably have no entry, and whose notes will be changed.
+func (s *Memory) PrefetchMissing(keys []string) {
+	for _, g := range s.prefetchStrings(keys, new([PrefetchKeys]guess)) {
+		hintRead((*byte)(unsafe.Pointer(g.partition.misses.set(g.hash))), 1)
+	}
+}
+
+func (s *Memory) prefetchStrings(keys []string, guesses *[PrefetchKeys]guess) []guess {
 	var group [PrefetchKeys][]byte
-	var guesses [PrefetchKeys]guess
 	for i, key := range keys {
 		group[i] = unsafe.Slice(unsafe.StringData(key), len(key)) // only read
 	}
-	s.prefetch(group[:len(keys)], guesses[:])
+	return s.prefetch(group[:len(keys)], guesses[:])
 }
 
 // prefetch takes one group of keys through stages, each of which reads what the one before asked

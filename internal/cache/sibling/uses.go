@@ -97,9 +97,12 @@ func (s *Siblings) TakeUses(uses *protocol.Uses) {
 
 // TakeHints remembers that other holders have some rows.
 func (s *Siblings) TakeHints(hints *protocol.Hints, held *keyspace.SlotSet) {
-	for _, key := range hints.Keys {
-		if k := []byte(key); held.Has(keyspace.SlotOf(k)) {
-			s.Memory.ExpectElsewhere(k)
+	for group := range slices.Chunk(hints.Keys, memory.PrefetchKeys) {
+		s.Memory.PrefetchMissing(group)
+		for _, key := range group {
+			if k := keyspace.View(key); held.Has(keyspace.SlotOf(k)) {
+				s.Memory.ExpectElsewhere(k)
+			}
 		}
 	}
 }
