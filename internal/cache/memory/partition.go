@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
 const (
@@ -107,7 +109,7 @@ func (p *partition) countUses(at offset, now tick, uses uint32) (hadNoCredit boo
 	if after == before || !atomic.CompareAndSwapUint32(r.usageWord(), uint32(before), uint32(after)) {
 		return false
 	}
-	if before.rank() == unwanted {
+	if before.rank() != after.rank() {
 		p.account(at, before, -r.size())
 	}
 	return !before.hasCredit()
@@ -124,7 +126,7 @@ func (p *partition) insert(h hash, key []byte, meta Meta, row []byte, now tick) 
 		return
 	}
 	past := p.misses.change(h, func(n note) note { return n &^ (hintedBit | evictedBit) })
-	u := firstUsage(past.misses(), now)
+	u := p.policy.reviewed(firstUsage(past.misses(), now), keyspace.SlotOf(key))
 	a := p.arenaFor(u, recordSize(key, meta, row))
 	p.policy.exiles.readmit(h)
 	if p.indexFull() {
