@@ -92,8 +92,6 @@ type Cache struct {
 	warmer    *warm.Warmer
 	siblings  *sibling.Siblings
 	room      room.Gauge
-	// full says that the memory has evicted an entry.
-	full atomic.Bool
 }
 
 var _ Reader = (*Cache)(nil)

@@ -21,11 +21,12 @@ import (
 // seekCopy asks other holders for the queue's key, if that is worth it and has not been done. It reports whether to wait for them.
 func (s *fills) seekCopy(now clock.Instant, wq *queue, past memory.Past) bool {
 	unasked := !wq.search.Begun() && wq.want.sent == 0
-	if unasked && s.copyWouldServe(now, wq) {
-		// Any miss asks the homes once memory is full, since the notes reach back less far than their rows.
-		spread := past.Hinted && !past.Evicted && !s.cache.full.Load() && !s.keepers.Congested()
-		if past.Hinted || past.Evicted || s.cache.full.Load() || s.cache.warmer.Cold(wq.slot) {
-			wq.search = sibling.NewSearch(placement.Homes, s.keepers.RoundTrip(), spread)
+	if unasked && (past.Hinted || past.Evicted || s.cache.warmer.Cold(wq.slot)) && s.copyWouldServe(now, wq) {
+		if past.Evicted {
+			// The others may well have evicted the row too, and have no more room for it than this node.
+			wq.search = sibling.NewSearch(1, s.keepers.RoundTrip(), false)
+		} else {
+			wq.search = sibling.NewSearch(placement.Homes, s.keepers.RoundTrip(), past.Hinted && !s.keepers.Congested())
 		}
 	}
 	return wq.search.Begun() && s.cache.siblings.Seek(now, &wq.search, s.id, wq.slot, wq.key)

@@ -14,6 +14,5 @@ func (c *Cache) ReviewRoom(now clock.Instant, m *placement.Map) placement.Advice
 		counts.Reads += s.counts.hits.Load() + s.counts.waited.Load() + refused
 		counts.Unserved += s.counts.fills.Load() + refused
 	}
-	c.full.Store(c.memory.Stats().Evictions > 0)
-	return placement.Advice{Short: c.room.Review(now, m, counts).Short} // Every node holds every slot for good.
+	return c.room.Review(now, m, counts)
 }

@@ -3,8 +3,6 @@ package memory
 import (
 	"math"
 	"sync/atomic"
-
-	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
 // Eviction follows the idea of S3-FIFO. Once the main arena is crowded, a new entry starts on
@@ -27,29 +25,6 @@ const (
 type policy struct {
 	tick   atomic.Uint32
 	exiles exiles
-	// homes, unless it is nil, has the slots whose rows this node must keep. Others rank with those that nobody has asked for.
-	homes atomic.Pointer[keyspace.SlotSet]
-}
-
-// SetHomes says which slots the node is a home of.
-func (s *Memory) SetHomes(homes *keyspace.SlotSet) { s.policy.homes.Store(homes) }
-
-func (y *policy) reviewed(u usage, slot keyspace.Slot) usage {
-	if homes := y.homes.Load(); homes != nil && !homes.Has(slot) {
-		return u | spareBit
-	}
-	return u &^ spareBit
-}
-
-// review brings a live record's rank up to date, and returns its usage.
-func (p *partition) review(at offset) usage {
-	r := p.record(at)
-	before := r.usage()
-	after := p.policy.reviewed(before, r.slot())
-	r.setUsage(after)
-	p.account(at, before, -r.size())
-	p.account(at, after, r.size())
-	return after
 }
 
 func (y *policy) now() tick { return tick(y.tick.Load() & math.MaxUint16) }
@@ -87,8 +62,6 @@ func (p *partition) deservesMain(u usage, size int) bool {
 	switch {
 	case !p.main.crowded(size):
 		return true
-	case u&spareBit != 0:
-		return u.hasCredit() && p.unwantedFill(16)
 	case u.rank() == unwanted:
 		// What was just written is more likely to be read than what has long waited for that.
 		return p.unwantedFill(8)
@@ -119,7 +92,7 @@ func (p *partition) sweepMain(need int) {
 	if r.dead() {
 		return
 	}
-	if u := p.review(at); a.crowded(need) && u.rank() <= p.expendable() {
+	if u := r.usage(); a.crowded(need) && u.rank() <= p.expendable() {
 		if !u.hasCredit() {
 			p.evict(at)
 			return

@@ -5,8 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"unsafe"
-
-	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
 const (
@@ -109,7 +107,7 @@ func (p *partition) countUses(at offset, now tick, uses uint32) (hadNoCredit boo
 	if after == before || !atomic.CompareAndSwapUint32(r.usageWord(), uint32(before), uint32(after)) {
 		return false
 	}
-	if before.rank() != after.rank() {
+	if before.rank() == unwanted {
 		p.account(at, before, -r.size())
 	}
 	return !before.hasCredit()
@@ -126,7 +124,7 @@ func (p *partition) insert(h hash, key []byte, meta Meta, row []byte, now tick) 
 		return
 	}
 	past := p.misses.change(h, func(n note) note { return n &^ (hintedBit | evictedBit) })
-	u := p.policy.reviewed(firstUsage(past.misses(), now), keyspace.SlotOf(key))
+	u := firstUsage(past.misses(), now)
 	a := p.arenaFor(u, recordSize(key, meta, row))
 	p.policy.exiles.readmit(h)
 	if p.indexFull() {

@@ -12,7 +12,7 @@ type tick uint16
 //
 //	16 bits  the tick at which count was last brought up to date
 //	12 bits  count: uses, halved at every tick
-//	 1 bit   spare: other nodes are the homes of the key
+//	 1 bit   unused
 //	 1 bit   wanted: somebody has asked for the key
 //	 2 bits  credit: how many more times eviction will pass the entry by
 type usage uint32
@@ -20,7 +20,6 @@ type usage uint32
 const (
 	creditMask usage = 3
 	wantedBit  usage = 4
-	spareBit   usage = 8
 
 	countShift       = 4
 	maxCount         = 1<<12 - 1
@@ -35,7 +34,7 @@ func (u usage) lastUsed() tick  { return tick(u >> tickShift) }
 func (u usage) hasCredit() bool { return u&creditMask != 0 }
 
 func (u usage) rank() rank {
-	if u.wanted() && u&spareBit == 0 {
+	if u.wanted() {
 		return wanted
 	}
 	return unwanted
@@ -43,7 +42,7 @@ func (u usage) rank() rank {
 
 func (u usage) decayed(now tick) usage {
 	count := u.count() >> (now - u.lastUsed())
-	return usage(now)<<tickShift | usage(count)<<countShift | u&(spareBit|wantedBit|creditMask)
+	return usage(now)<<tickShift | usage(count)<<countShift | u&(wantedBit|creditMask)
 }
 
 // stride is how many uses may be counted at once, a power of two. It is 1 unless only the count would change.

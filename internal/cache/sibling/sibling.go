@@ -5,11 +5,9 @@
 package sibling
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"github.com/freshet/freshet/internal/cache/memory"
-	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -30,18 +28,4 @@ type Siblings struct {
 func (s *Siblings) Configure(m *placement.Map) {
 	s.peers.forgetOthers(m)
 	s.placement.Store(m)
-	homes := new(keyspace.SlotSet)
-	for slot := range keyspace.Slot(keyspace.Slots) {
-		if s.IsHome(slot) {
-			homes.Add(slot)
-		}
-	}
-	s.Memory.SetHomes(homes)
-}
-
-// IsHome reports whether this node is one of a slot's homes.
-func (s *Siblings) IsHome(slot keyspace.Slot) bool {
-	m := s.placement.Load()
-	holders := m.Serving(slot)
-	return slices.ContainsFunc(holders[:min(placement.Homes, len(holders))], func(i int) bool { return m.Nodes[i].ID == s.Self })
 }

@@ -73,7 +73,10 @@ func (s *Siblings) Tick(now clock.Instant) {
 // telling all others would grow with the square of the copies.
 func (s *Siblings) audience(m *placement.Map, key []byte) []int {
 	holders := m.Serving(keyspace.SlotOf(key))
-	return holders[:min(placement.Homes, len(holders))]
+	if len(holders) == 0 || m.Nodes[holders[0]].ID == s.Self {
+		return holders
+	}
+	return holders[:1]
 }
 
 // relays reports whether some holder depends on this node to hear of another's use.
