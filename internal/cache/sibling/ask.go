@@ -83,7 +83,10 @@ func (ps *peers) ask(now clock.Instant, id placement.NodeID, usualRoundTrip time
 func (ps *peers) answered(now, asked clock.Instant, id placement.NodeID) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	p := ps.byID[id]
+	p, known := ps.byID[id]
+	if !known {
+		return // The answer is to an earlier run of this node, or from one that has left.
+	}
 	// A holder that wakes from a pause answers very late, once. That must not make later reads wait for it.
 	took := min(max(now.Sub(asked), 0), 2*p.roundTrip+leastPatience)
 	ps.byID[id] = peer{roundTrip: p.roundTrip + (took-p.roundTrip)/8}
