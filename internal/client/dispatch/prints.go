@@ -1,15 +1,17 @@
 package dispatch
 
 import (
+	"hash/maphash"
 	"sync"
 	"sync/atomic"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/cpu"
 )
 
 // handedOut lets Decode know a copy of a row, which has no label. Its columns' names would not do: another store's table can have them too.
 var handedOut prints
+
+var printSeed = maphash.MakeSeed()
 
 // prints remembers the types of the last few hundred thousand rows, in 4 MB.
 //
@@ -53,7 +55,7 @@ func (ps *prints) note(row []byte, id typeID) {
 	if id == 0 || id > setMask {
 		return
 	}
-	hash := xxhash.Sum64(row)
+	hash := maphash.Bytes(printSeed, row)
 	b, ok := ps.nearby.Get().(*printBatch)
 	if !ok {
 		b = &ps.batches[ps.dealt.Add(1)%uint32(len(ps.batches))]
@@ -106,7 +108,7 @@ func (ps *prints) find(row []byte) (ids []typeID) {
 			b.mu.Unlock()
 		}
 	}
-	hash := xxhash.Sum64(row)
+	hash := maphash.Bytes(printSeed, row)
 	set := &ps.sets[hash&setMask]
 	set.mu.Lock()
 	defer set.mu.Unlock()
