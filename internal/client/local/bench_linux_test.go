@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache/memory"
+	"github.com/freshet/freshet/internal/model/column"
 )
 
 var benchRows = flag.Int("rows", 3_000_000, "how many rows BenchmarkHit reads among")
@@ -42,6 +43,8 @@ func BenchmarkHit(b *testing.B) {
 		all = append(all, key(rand.IntN(*benchRows))...)
 	}
 	keys, entries := string(all), r.attached.Load().entries
+	// A row with no types is not hashed for Decode, which every real one is.
+	r.attached.Load().label = new(client).Labeller(column.Type{Members: map[string]column.Type{"t": {Kinds: column.Free}}})
 	run := func(name string, spread int, read func(key string, buffer []byte) bool) {
 		b.Run(name, func(b *testing.B) {
 			b.RunParallel(func(pb *testing.PB) {

@@ -66,14 +66,21 @@ func (b *Batch) Expect(keys []string) (taken int) {
 		b.keys = append(b.keys, readOnly(key))
 	}
 	b.ahead.Expect(b.keys)
-	if b.at = b.reader.attached.Load(); b.at != nil {
-		b.noteArrival()
-	}
+	b.at, b.read.Arrived = b.reader.attached.Load(), 0
 	return len(b.keys)
 }
 
-// noteArrival may come before a read takes its session's token, since board.Hit passes no token for being older than a proof.
-func (b *Batch) noteArrival() { b.read.Arrived = b.reader.clock.NotBeforeNow().Add(b.at.ahead) }
+// noteArrival takes a read's token, and keeps the last reading of the clock only if that followed the same token. Otherwise:
+//
+//  1. The caller reads the clock just after its session's write, which this node lacks, and then pauses for 2 s.
+//  2. Another read of the session drops the write's token, since any read that begins now reflects it.
+//  3. The caller takes the empty token. By its old reading the node's proof still holds, and the old row passes.
+func (b *Batch) noteArrival(sessionToken string) {
+	if b.read.Arrived == 0 || string(b.read.Token) != sessionToken {
+		b.read.Arrived = b.reader.clock.NotBeforeNow().Add(b.at.ahead)
+	}
+	b.read.Token = readOnly(sessionToken)
+}
 
 // Read makes a bounded read, or a session's if there is one, and reports whether it could.
 // The row is nil if there is none. Otherwise it is a copy in buffer, which grows as needed.
@@ -85,7 +92,6 @@ func (r *Reader) Read(key string, session *token.Session, buffer *[]byte) (row [
 	b := r.Begin()
 	b.at = at
 	at.entries.Aim(readOnly(key), &b.glimpse)
-	b.noteArrival()
 	row, ok = b.Read(key, session, buffer)
 	b.End()
 	return row, ok
@@ -101,7 +107,8 @@ func (b *Batch) Read(key string, session *token.Session, buffer *[]byte) (row []
 	if session != nil {
 		b.read.Mode, sent = read.Session, session.Begin()
 	}
-	b.read.Key, b.read.Token = readOnly(key), readOnly(sent.Text)
+	b.read.Key = readOnly(key)
+	b.noteArrival(sent.Text)
 	row, ok = b.at.try(b, key, buffer)
 	if !b.at.current() {
 		ok = false
