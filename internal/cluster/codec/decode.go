@@ -3,11 +3,8 @@ package codec
 import (
 	"bytes"
 	"errors"
-	"math"
 	"reflect"
 	"unsafe"
-
-	"github.com/freshet/freshet/internal/model/scan"
 )
 
 // ErrMalformed says that the input is no encoded value of the type.
@@ -24,7 +21,7 @@ type Reader[T any] struct{ plan *plan }
 
 // Decoder reads values of one Codec from an input. The zero value has none.
 type Decoder struct {
-	input  scan.Cursor
+	input
 	arenas []arena
 	// unknown is of the value that is being decoded.
 	unknown *field
@@ -37,22 +34,22 @@ type arena struct {
 }
 
 // Reset turns to a new input. What was borrowed so far is no longer valid.
-func (d *Decoder) Reset(input []byte) {
-	d.input = scan.Cursor{Rest: input}
+func (d *Decoder) Reset(encoded []byte) {
+	d.input = input{bytes: encoded}
 	for i := range d.arenas {
 		d.arenas[i].used = 0
 	}
 }
 
 // More reports whether input is left.
-func (d *Decoder) More() bool { return len(d.input.Rest) > 0 }
+func (d *Decoder) More() bool { return d.left() > 0 }
 
 // Decode reads the next value, and sets every field of into.
 func (r Reader[T]) Decode(d *Decoder, into *T) error {
 	d.unknown = nil
 	d.run(r.plan, unsafe.Pointer(into))
 	switch {
-	case d.input.Short:
+	case d.short:
 		return ErrMalformed
 	case d.unknown != nil:
 		return UnknownField(d.unknown.Name)
@@ -68,9 +65,9 @@ func (d *Decoder) run(p *plan, value unsafe.Pointer) {
 		s := &p.steps[i]
 		switch at := unsafe.Add(value, s.offset); s.kind {
 		case reflect.Bool:
-			*(*bool)(at) = d.input.Byte() != 0
+			*(*bool)(at) = d.byte() != 0
 		case reflect.Uint8:
-			*(*byte)(at) = d.input.Byte()
+			*(*byte)(at) = d.byte()
 		case reflect.Uint16:
 			*(*uint16)(at) = uint16(d.unsigned())
 		case reflect.Uint32:
@@ -82,20 +79,20 @@ func (d *Decoder) run(p *plan, value unsafe.Pointer) {
 		case reflect.Int64:
 			*(*int64)(at) = d.signed()
 		case reflect.String:
-			text := d.bytes(s.borrowed)
+			text := d.text(s.borrowed)
 			*(*string)(at) = unsafe.String(unsafe.SliceData(text), len(text))
 		case bytesKind:
-			*(*[]byte)(at) = d.bytes(s.borrowed)
+			*(*[]byte)(at) = d.text(s.borrowed)
 		case reflect.Pointer:
 			var to unsafe.Pointer
-			if d.input.Byte() != 0 {
+			if d.byte() != 0 {
 				to = d.pointee(s)
 				d.run(s.elem, to)
 			}
 			*(*unsafe.Pointer)(at) = to
 		case reflect.Slice:
 			slice := d.slice(s, d.length())
-			for j := 0; j < slice.len && !d.input.Short; j++ {
+			for j := 0; j < slice.len && !d.short; j++ {
 				d.run(s.elem, unsafe.Add(slice.data, uintptr(j)*s.elem.size))
 			}
 			*(*sliceHeader)(at) = slice
@@ -111,26 +108,11 @@ func (d *Decoder) run(p *plan, value unsafe.Pointer) {
 	}
 }
 
-func (d *Decoder) unsigned() uint64 { return d.input.Varint(math.MaxUint64) }
-
-func (d *Decoder) signed() int64 {
-	value := d.unsigned()
-	return int64(value>>1) ^ -int64(value&1)
-}
-
-// length is of something whose elements take at least a byte each, which bounds what input can allocate.
-func (d *Decoder) length() int { return int(d.input.Varint(uint64(len(d.input.Rest)))) }
-
-func (d *Decoder) bytes(borrowed bool) (b []byte) {
-	length := d.length()
-	if length == 0 {
-		return nil
-	}
-	b = d.input.Take(length)
+func (d *Decoder) text(borrowed bool) []byte {
 	if borrowed {
-		return b
+		return d.counted()
 	}
-	return bytes.Clone(b)
+	return bytes.Clone(d.counted())
 }
 
 func (d *Decoder) pointee(s *step) unsafe.Pointer {

@@ -2,6 +2,7 @@ package codec
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"reflect"
 	"unsafe"
 )
@@ -33,18 +34,18 @@ func (e *Encoder) run(b []byte, p *plan, value unsafe.Pointer) []byte {
 		case reflect.Bool, reflect.Uint8:
 			b = append(b, *(*byte)(at))
 		case reflect.Uint16:
-			b = binary.AppendUvarint(b, uint64(*(*uint16)(at)))
+			b = appendUnsigned(b, uint64(*(*uint16)(at)))
 		case reflect.Uint32:
-			b = binary.AppendUvarint(b, uint64(*(*uint32)(at)))
+			b = appendUnsigned(b, uint64(*(*uint32)(at)))
 		case reflect.Uint64:
-			b = binary.AppendUvarint(b, *(*uint64)(at))
+			b = appendUnsigned(b, *(*uint64)(at))
 		case reflect.Int:
-			b = binary.AppendVarint(b, int64(*(*int)(at)))
+			b = appendSigned(b, int64(*(*int)(at)))
 		case reflect.Int64:
-			b = binary.AppendVarint(b, *(*int64)(at))
+			b = appendSigned(b, *(*int64)(at))
 		case reflect.String, bytesKind: // a slice starts as a string does
 			text := *(*string)(at)
-			b = append(binary.AppendUvarint(b, uint64(len(text))), text...)
+			b = append(appendUnsigned(b, uint64(len(text))), text...)
 		case reflect.Pointer:
 			if to := *(*unsafe.Pointer)(at); to == nil {
 				b = append(b, 0)
@@ -57,7 +58,7 @@ func (e *Encoder) run(b []byte, p *plan, value unsafe.Pointer) []byte {
 			}
 		case reflect.Slice:
 			slice := (*sliceHeader)(at)
-			b = binary.AppendUvarint(b, uint64(slice.len))
+			b = appendUnsigned(b, uint64(slice.len))
 			for j := range uintptr(slice.len) {
 				b = e.run(b, s.elem, unsafe.Add(slice.data, j*s.elem.size))
 				if len(b) >= SpillBytes && e.Spill != nil {
@@ -70,3 +71,24 @@ func (e *Encoder) run(b []byte, p *plan, value unsafe.Pointer) []byte {
 	}
 	return b
 }
+
+// appendUnsigned is binary.AppendUvarint, a word at a time.
+func appendUnsigned(b []byte, value uint64) []byte {
+	if value < 0x80 {
+		return append(b, byte(value))
+	}
+	return appendLong(b, value)
+}
+
+func appendLong(b []byte, value uint64) []byte {
+	size := (bits.Len64(value) + 6) / 7
+	if size > 8 {
+		return binary.AppendUvarint(b, value)
+	}
+	word := value&0x000000000fffffff | value<<4&0x0fffffff00000000
+	word = word&0x00003fff00003fff | word<<2&0x3fff00003fff0000
+	word = word&0x007f007f007f007f | word<<1&0x7f007f007f007f00
+	return binary.LittleEndian.AppendUint64(b, word|moreBits>>(8*(9-size)))[:len(b)+size]
+}
+
+func appendSigned(b []byte, value int64) []byte { return appendUnsigned(b, uint64(value<<1^value>>63)) }

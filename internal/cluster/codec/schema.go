@@ -121,16 +121,16 @@ func (d *Decoder) skip(f *field) (set bool) {
 	elements := f.Length
 	switch f.Kind.shape() {
 	case oneByte:
-		return d.input.Byte() != 0
+		return d.byte() != 0
 	case varint:
 		return d.unsigned() != 0
 	case countedBytes:
-		return len(d.bytes(true)) > 0
+		return len(d.counted()) > 0
 	case countedElements:
 		elements = d.length()
 		set = elements > 0
 	}
-	for ; elements > 0 && !d.input.Short; elements-- {
+	for ; elements > 0 && !d.short; elements-- {
 		for i := range f.Of {
 			set = d.skip(&f.Of[i]) || set
 		}
