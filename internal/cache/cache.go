@@ -11,6 +11,7 @@ package cache
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/freshet/freshet/internal/cache/board"
 	"github.com/freshet/freshet/internal/cache/follow"
@@ -68,7 +69,7 @@ func (cfg Config) rejoins(id placement.NodeID) bool {
 	return !listed && !cfg.Leaving
 }
 
-// PollInterval is how often Tick has work even while no read waits.
+// PollInterval is how often a shard's keepers are polled, unless the store is large.
 const PollInterval = follow.PollInterval
 
 // Cache is one node's cache.
@@ -184,8 +185,11 @@ func (c *Cache) Receive(now clock.Instant, from placement.NodeID, message protoc
 	}
 }
 
+// TickInterval is how often Tick has work even while no read waits.
+func (c *Cache) TickInterval() time.Duration { return follow.PollStep(len(*c.shards.Load())) }
+
 // Tick does what is due. It should be called every few milliseconds while it reports that reads
-// are waiting, and otherwise every PollInterval. Calls must not overlap.
+// are waiting, and otherwise every TickInterval. Calls must not overlap.
 func (c *Cache) Tick(now clock.Instant) (waiting bool) {
 	for _, s := range *c.shards.Load() {
 		if s.waiters.Load() > 0 || s.keepers.PollDue(now) {

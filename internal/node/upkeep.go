@@ -52,7 +52,7 @@ func newTicker(n *node) *ticker {
 		now := clock.Now()
 		t.mu.Lock()
 		t.busy = false
-		t.timer.Reset(now.Next(cache.PollInterval).Sub(now))
+		t.timer.Reset(now.Next(n.cache.TickInterval()).Sub(now))
 		t.mu.Unlock()
 		if n.cache.Tick(now) {
 			t.hasten()

@@ -34,13 +34,13 @@ type Message struct {
 	// Unawaited says that no read is waiting for the message.
 	Unawaited bool
 
-	// From a node to a keeper.
-	Poll   *Poll
+	// From a node to a keeper. A Poll is valid only while the message is being received, and what it points to for good.
+	Poll   *Poll `codec:"borrowed"`
 	Want   *Want
 	Notice *Notice
 
-	// From a keeper to a node. A Result is valid only while the message is being received.
-	Report *Report
+	// From a keeper to a node. The same goes for these, and for a report's Feed.
+	Report *Report `codec:"borrowed"`
 	Result *Result `codec:"borrowed"`
 	Hints  *Hints
 

@@ -106,7 +106,7 @@ type FeedState struct {
 	CannotBridge bool
 	Verdict      *Verdict
 
-	Feed    *Feed
+	Feed    *Feed `codec:"borrowed"`
 	Scouted *Scouted
 	Changed *Changed `codec:"ignorable"`
 }

@@ -82,6 +82,7 @@ func (s *Shard) skipTo(lsn wal.LSN, sameLog bool) {
 
 func (s *Shard) apply(now clock.Instant, feed *protocol.Feed) {
 	v, l := &s.next, s.knowledge.Layout()
+	s.fence.noteAll(feed.Commits, v.Applied)
 	prefetched := 0
 	for c := range feed.Commits {
 		commit := &feed.Commits[c]
@@ -139,7 +140,6 @@ func (s *Shard) sayByPrimary() {
 
 func (s *Shard) applyChange(now clock.Instant, l *fresh.Layout, commit *origin.Commit, change *origin.Change) {
 	at, unasked := commit.End, len(commit.Changes) < bulkChanges
-	s.fence.note(change.Key, at)
 	s.loading.noteKey(change.Key)
 	r := l.Route(change.Bucket)
 	if r == nil || r.Shard != s.id && !flaw.On(flaw.Ownership) {

@@ -8,6 +8,7 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -34,6 +35,15 @@ const fenceGroups = 4096
 func groupsOf(key string) (first, second uint64) {
 	hash := xxhash.Sum64String(key)
 	return hash % fenceGroups, hash >> 32 % fenceGroups
+}
+
+// noteAll takes the commits that end after a position. With no lock between them, their writes wait for memory together.
+func (f *fence) noteAll(commits []origin.Commit, after wal.LSN) {
+	for c := range commits {
+		for i, commit := 0, &commits[c]; i < len(commit.Changes) && commit.End > after; i++ {
+			f.note(commit.Changes[i].Key, commit.End)
+		}
+	}
 }
 
 func (f *fence) note(key string, at wal.LSN) {

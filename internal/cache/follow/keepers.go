@@ -39,10 +39,11 @@ type Keepers struct {
 	send    func(to placement.NodeID, message protocol.Message)
 
 	Registration protocol.Registration
-	pollInterval time.Duration
-	nextPoll     atomic.Int64
-	links        []*Link
-	relieved     []placement.NodeID
+	// The shard is polled pollPhase after each multiple of pollInterval.
+	pollInterval, pollPhase time.Duration
+	nextPoll                atomic.Int64
+	links                   []*Link
+	relieved                []placement.NodeID
 	// source is the keeper being followed, and the guards are those that grant fills. Any may be nil.
 	source, Guard, otherGuard *Link
 	// unpolled is the bytes of feed since the last poll that they led to.
@@ -82,11 +83,7 @@ func (ks *Keepers) Register(registration protocol.Registration) {
 
 // Configure takes the list of keepers, those of them that are handing over, and the number of shards in the store.
 func (ks *Keepers) Configure(now clock.Instant, ids, relieved []placement.NodeID, shards int) {
-	// Upkeep grows with the number of shards, so a large store is polled less often.
-	ks.pollInterval = PollInterval
-	if shards > 128 {
-		ks.pollInterval *= 2
-	}
+	ks.pollInterval, ks.pollPhase = pollSchedule(ks.shard.id, shards)
 	ks.relieved = relieved
 	ks.setKeepers(now, ids)
 	ks.heardAt = cmp.Or(ks.heardAt, now)
@@ -251,8 +248,7 @@ func (ks *Keepers) setKeepers(now clock.Instant, ids []placement.NodeID) {
 }
 
 func (ks *Keepers) poll(now clock.Instant) {
-	// All shards poll at the same instants, so that each peer gets one packet.
-	ks.nextPoll.Store(int64(now.Next(ks.pollInterval)))
+	ks.nextPoll.Store(int64(now.Add(-ks.pollPhase).Next(ks.pollInterval).Add(ks.pollPhase)))
 	for _, k := range ks.links {
 		ks.pollKeeper(now, k, 0)
 	}

@@ -33,6 +33,7 @@ type Feed struct {
 	// lookingBack says that the log is being read for some node.
 	lookingBack bool
 	tickets     tickets
+	common      common
 }
 
 // Describe returns the parts of a report that are not about the log.
@@ -45,7 +46,7 @@ func New(alarm *clock.Alarm, ledger *proof.Ledger, prober *prober.Prober, stream
 
 // Step sends each node the feed that is due, and a report without a feed if it is owed an answer.
 func (f *Feed) Step(now clock.Instant, describe Describe) {
-	f.nodes.followers, f.nodes.waiting = 0, 0
+	f.nodes.followers, f.nodes.waiting, f.common.known = 0, 0, false
 	defer func() { f.nodes.shared, f.nodes.listed = piece{}, listed{} }()
 	f.stepLookbacks()
 	for _, n := range f.nodes.list {
@@ -71,7 +72,8 @@ func (f *Feed) Step(now clock.Instant, describe Describe) {
 // nextFeed returns nil unless there is something that the node should hear now.
 func (f *Feed) nextFeed(now clock.Instant, n *Node) *protocol.Feed {
 	l, state := f.log, n.state(f.log)
-	if state == listening || state == stranded {
+	hasAll := state == following && n.sent == l.Checked && !n.reportDue
+	if state == listening || state == stranded || hasAll {
 		return nil
 	}
 	due := n.fedAt.Add(-feedAfterTick).Next(Tick).Add(feedAfterTick)

@@ -22,10 +22,10 @@ func (f *Feed) hearLineage(from *Node, told *protocol.Lineage) {
 
 // lineageFor returns the lineage if a node is owed it, and otherwise nil.
 func (f *Feed) lineageFor(n *Node) *protocol.Lineage {
-	lineage := f.nodes.lineage
+	lineage := &f.nodes.lineage
 	if !n.owedLineage || len(lineage.Earlier) == 0 && lineage.Restored.At == 0 && lineage.RolledBack == 0 {
 		return nil
 	}
 	n.owedLineage = false
-	return &lineage
+	return new(*lineage)
 }

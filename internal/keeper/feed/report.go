@@ -6,47 +6,53 @@ import (
 	"github.com/freshet/freshet/internal/protocol"
 )
 
+// common is what one Step's reports all say. Its instants are on the keeper's clock.
+type common struct {
+	protocol.Report
+	known bool
+}
+
+func (f *Feed) commonReport(now clock.Instant, describe Describe) *protocol.Report {
+	c := &f.common
+	if c.known {
+		return &c.Report
+	}
+	c.known, c.Report = true, protocol.Report{
+		LogIdentity: protocol.LogIdentity{
+			History: f.ledger.Leadership.History(), Incarnation: f.ledger.Incarnation(), Overrun: f.ledger.Leadership.Overrun(), LooksBack: true,
+		},
+		ProofState: protocol.ProofState{
+			Unanimous: f.ledger.Unanimous(), Durable: f.ledger.Durability.Durable(), Certain: f.stream.CertainRecords(), Unshown: f.stream.Unshown(),
+			Disputed: f.ledger.Disputed(),
+		},
+		FactsState: f.stream.FactsState(), FeedState: f.stream.FeedState(now),
+	}
+	c.Drops = f.nodes.drops
+	c.Health, c.GuardState = describe(now)
+	return &c.Report
+}
+
+// newReport puts the common instants on a node's clock, and attaches what that node has asked for or lacks.
 func (f *Feed) newReport(now clock.Instant, n *Node, feed *protocol.Feed, describe Describe) *protocol.Report {
-	report := &protocol.Report{
-		Polled: n.polled, Registered: n.slots != nil,
-		LogIdentity: f.logIdentity(n), ProofState: f.proofState(n), FactsState: f.factsState(n), FeedState: f.stream.FeedState(now),
+	report := new(*f.commonReport(now, describe))
+	report.Polled, report.Registered = n.polled, n.slots != nil
+	n.unanimous = report.Unanimous
+	report.Unanimous, report.Incarnation.Seen = n.arrivals.before(n.unanimous), n.clock.before(report.Incarnation.Seen)
+
+	report.Lineage, report.LookedBack = f.lineageFor(n), n.lookback.answer
+	if n.noted == origin.StampOfNotes(report.Incarnation.Notes) {
+		report.Incarnation.Notes = nil
+	}
+	if n.polled != 0 {
+		report.VerifiedRuns = f.ledger.Continuity.VerifiedRuns()
+	}
+	if n.facts != report.Version && f.stream.Facts().Catalog != nil {
+		report.Facts, n.facts = new(f.stream.Facts()), report.Version
 	}
 	report.Feed, report.Scouted, report.Verdict = feed, f.scouted(n), f.stream.Verdict(n.gap)
 	report.TicketState = f.ticketState(n, &report.Incarnation)
 	report.Changed, n.changed.answer = n.changed.answer, nil
-	report.Health, report.GuardState = describe(now)
 	return report
-}
-
-func (f *Feed) logIdentity(n *Node) protocol.LogIdentity {
-	id := protocol.LogIdentity{History: f.ledger.Leadership.History(), Incarnation: f.ledger.Incarnation(), Lineage: f.lineageFor(n), Overrun: f.ledger.Leadership.Overrun()}
-	id.LooksBack, id.LookedBack = true, n.lookback.answer
-	id.Incarnation.Seen = n.clock.before(id.Incarnation.Seen)
-	if n.noted == origin.StampOfNotes(id.Incarnation.Notes) {
-		id.Incarnation.Notes = nil
-	}
-	if n.polled != 0 {
-		id.VerifiedRuns = f.ledger.Continuity.VerifiedRuns()
-	}
-	return id
-}
-
-func (f *Feed) proofState(n *Node) protocol.ProofState {
-	n.unanimous = f.ledger.Unanimous()
-	return protocol.ProofState{
-		Unanimous: n.arrivals.before(n.unanimous), Durable: f.ledger.Durability.Durable(), Certain: f.stream.CertainRecords(), Unshown: f.stream.Unshown(),
-		Disputed: f.ledger.Disputed(),
-	}
-}
-
-// factsState attaches the facts if the node has another version.
-func (f *Feed) factsState(n *Node) protocol.FactsState {
-	state := f.stream.FactsState()
-	state.Drops = f.nodes.drops
-	if n.facts != state.Version && f.stream.Facts().Catalog != nil {
-		state.Facts, n.facts = new(f.stream.Facts()), state.Version
-	}
-	return state
 }
 
 // dialed reports whether a node waits for a dial, and one has been answered since it was last told.
