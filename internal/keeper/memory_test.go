@@ -12,8 +12,9 @@ import (
 )
 
 // sharing returns keepers of one node, each with a stream.
-func sharing(count int) (keepers []*script) {
-	memory := new(Memory)
+func sharing(count int) []*script { return sharingMemory(count, new(Memory)) }
+
+func sharingMemory(count int, memory *Memory) (keepers []*script) {
 	for range count {
 		s := newScript(config.AcksPrimary, "a", "b")
 		s.Keeper = New(s.now, Config{Spec: s.config.Spec, Nodes: 1, Memory: memory}, 1, s)
@@ -62,6 +63,18 @@ func TestTheLogsOfANodeShedRowsBeforeTheyForgetKeys(t *testing.T) {
 		if s.stream.Log().Base != 100 || oldest.Op != origin.Invalidate || newest.Op != origin.Put {
 			t.Errorf("a log starts at %s with op %d, and ends with op %d", s.stream.Log().Base, oldest.Op, newest.Op)
 		}
+	}
+}
+
+func TestLogsWithExtraMemoryKeepTheirRows(t *testing.T) {
+	keepers, row := sharingMemory(4, &Memory{Extra: 2 * stream.LogBytes}), make([]byte, 8<<10)
+	for range 500 {
+		for _, s := range keepers {
+			s.write(8, row)
+		}
+	}
+	if held := heldBy(keepers); held < 500*4*8*len(row) {
+		t.Errorf("the logs hold %d MB, and have shed rows", held>>20)
 	}
 }
 

@@ -12,11 +12,11 @@ import (
 )
 
 // newMemory has private memory, and no board or socket, unless the node is to have local readers.
-func newMemory(cfg *config.Node) (*share.Shared, error) {
+func newMemory(cfg *config.Node, bytes int64) (*share.Shared, error) {
 	if cfg.Local == "" {
-		return &share.Shared{Memory: memory.New(cfg.Memory)}, nil
+		return &share.Shared{Memory: memory.New(bytes)}, nil
 	}
-	shared, err := share.New(cfg.Local, cfg.Memory)
+	shared, err := share.New(cfg.Local, bytes)
 	if err != nil {
 		return nil, fmt.Errorf("local: %w", err)
 	}

@@ -96,7 +96,6 @@ func (n *node) doChores(ctx context.Context) {
 	view, changedAt, settled := n.cluster.View(), clock.Now(), false
 	ownership := n.cache.Ownership()
 	n.follow(view)
-	var heap heapBound
 	for {
 		select {
 		case <-ctx.Done():
@@ -106,7 +105,7 @@ func (n *node) doChores(ctx context.Context) {
 			n.follow(view)
 		case <-chores:
 			now := clock.Now()
-			heap.adjust()
+			n.heap.adjust()
 			n.compareEdition(now, protocol.Edition{})
 			n.keepers.review(n, now)
 			n.makeUpForLosses(now)

@@ -258,6 +258,27 @@ func TestMessagesOvertakeOnlyABacklogAndStarveNone(t *testing.T) {
 	wire.expect(t, []int{1, -1}, []int{2, -2, -3}, []int{3, -4}, []int{4, 5})
 }
 
+func TestAFeedWaitsBehindLittleOfABacklogOfFills(t *testing.T) {
+	var q queue[message]
+	q.total = new(atomic.Int64)
+	const fill, piece = 1 << 10, 16 << 10
+	for range 4000 {
+		q.push(message{N: 1}, fill, 0, nil, false)
+	}
+	for range 64 {
+		q.push(message{N: -1}, piece, 0, nil, true)
+	}
+	fills := 0
+	for pieces := 0; pieces < 64; {
+		for _, m := range q.take().messages {
+			fills, pieces = fills+max(m.N, 0), pieces+max(-m.N, 0)
+		}
+	}
+	if fills == 0 || fills*fill > 64*piece/8 {
+		t.Errorf("%d KB of fills went with %d KB of feed, want some, and an eighth at most", fills*fill>>10, 64*piece>>10)
+	}
+}
+
 func TestAPayloadThatIsQueuedForManyNodesCountsOnce(t *testing.T) {
 	const nodes = 20
 	for _, shared := range []bool{false, true} {

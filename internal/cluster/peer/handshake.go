@@ -153,7 +153,7 @@ func (t *transcript) expectProofs(conn net.Conn, count int, secrets []string, ro
 func (m *Mesh[M]) dial(ctx context.Context, c call, drained func()) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
 	defer cancel()
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", c.addr)
+	raw, err := (&net.Dialer{Control: limitUnsent}).DialContext(ctx, "tcp", c.addr)
 	if err != nil {
 		return nil, err
 	}

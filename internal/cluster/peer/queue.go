@@ -9,9 +9,10 @@ import (
 const (
 	// messageOverhead stands for a message's fixed parts, so that small ones count too.
 	messageOverhead = 128
-	// batchBytes is where a backlog is cut into batches. The receiver needs a buffer for a whole one.
-	batchBytes = 256 << 10
-	largeBatch = 4 * batchBytes
+	// A backlog is cut into batches, each with up to batchBytes of messages that overtake and othersBytes of the rest.
+	// So a full link gives eight ninths to the first kind. The receiver needs a buffer for a whole batch.
+	batchBytes, othersBytes = 256 << 10, 32 << 10
+	largeBatch              = 4 * batchBytes
 )
 
 // queue holds the messages that wait for one peer.
@@ -65,7 +66,7 @@ func (q *queue[M]) batchFor(overtakes bool) *batch[M] {
 	if overtakes {
 		i = slices.IndexFunc(q.batches, func(b batch[M]) bool { return b.ahead < batchBytes })
 	}
-	if i < 0 || !overtakes && q.batches[i].bytes >= batchBytes {
+	if i < 0 || (!overtakes && q.batches[i].bytes-q.batches[i].ahead >= othersBytes) {
 		i = len(q.batches)
 		q.batches, q.spare = append(q.batches, batch[M]{messages: q.spare}), nil
 	}
@@ -91,7 +92,11 @@ func (q *queue[M]) take() (first batch[M]) {
 		return first
 	}
 	first = q.batches[0]
-	q.batches = slices.Delete(q.batches, 0, 1)
+	if q.batches[0] = (batch[M]{}); len(q.batches) == 1 {
+		q.batches = q.batches[:0]
+	} else {
+		q.batches = q.batches[1:]
+	}
 	q.grow(-first.own)
 	for _, payload := range first.payloads {
 		q.bytes -= len(payload)

@@ -79,6 +79,7 @@ type Node struct {
 	fedAt     clock.Instant
 	tickEnd   wal.LSN
 	unapplied unapplied
+	catchUp   catchUp
 	// scoutFrom is the last that it asked for, until that is answered.
 	scoutFrom wal.LSN
 	// gap is set while it asks for a feed from before the log.

@@ -25,7 +25,7 @@ func (f *Feed) cutPiece(n *Node) piece {
 	if n.unapplied.bytes > feedWindow {
 		return piece{from: n.sent, to: n.scanned}
 	}
-	alike := n.holdsAll && n.sent == n.scanned
+	alike := n.holdsAll && n.sent == n.scanned && !n.catchUp.keysOnly
 	if shared := f.nodes.shared; alike && shared.from == n.sent && shared.to != 0 {
 		return shared
 	}
@@ -36,6 +36,9 @@ func (f *Feed) cutPiece(n *Node) piece {
 			break
 		}
 		if commit := n.partOf(&records[i]); !commit.Empty() {
+			if n.catchUp.keysOnly {
+				commit = commit.KeysOnly()
+			}
 			if p.commits == nil {
 				p.commits = make([]origin.Commit, 0, min(len(records)-i, 64))
 			}

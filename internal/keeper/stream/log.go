@@ -41,6 +41,9 @@ type Record struct {
 	arrived        clock.Instant
 }
 
+// Arrived is when the keeper got the commit.
+func (r *Record) Arrived() clock.Instant { return r.arrived }
+
 func (r *Record) landmark() origin.Landmark { return origin.Landmark{Through: r.End, Stamp: r.Stamp} }
 
 // LastCommit returns the last that ends at or before a position, or zero if the log has had none.

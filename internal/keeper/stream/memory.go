@@ -15,10 +15,15 @@ const (
 
 // Memory is shared by the logs of one node's keepers. Each may fill what the others leave, and can
 // always claim an even share. The zero Memory is ready, and safe for concurrent use.
-type Memory struct{ bytes, keepers atomic.Int64 }
+type Memory struct {
+	// Extra is added to both limits. It must be set before the first use.
+	Extra          int
+	bytes, keepers atomic.Int64
+}
 
-// room returns how much this keeper's logs may hold, if all together may hold total.
-func (rd *Reader) room(total int) int {
+// room returns how much this keeper's logs may hold, under one of the limits.
+func (rd *Reader) room(limit int) int {
+	total := limit + rd.memory.Extra
 	own := rd.log.bytes + rd.scout.log.bytes
 	others := int(rd.memory.bytes.Add(int64(own-rd.charged))) - own
 	rd.charged = own

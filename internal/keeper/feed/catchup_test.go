@@ -1,0 +1,41 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/protocol"
+)
+
+func TestOnlyANodeThatDoesNotCatchUpGetsKeysAlone(t *testing.T) {
+	const poll, never = 100 * time.Millisecond, time.Duration(-1)
+	for name, c := range map[string]struct {
+		// The lag begins at first, and changes by step with each poll.
+		first, step time.Duration
+		backlog     int
+		// keysAt is the lag at which the rows stop.
+		keysAt time.Duration
+	}{
+		"well":                      {50 * time.Millisecond, 0, 1 << 20, never},
+		"far away":                  {time.Second, 0, 1 << 10, never},
+		"gaining after a pause":     {10 * time.Second, -poll, 1 << 20, never},
+		"not gaining after a pause": {10 * time.Second, 0, 1 << 20, 10 * time.Second},
+		"on half the link it needs": {0, poll / 2, 1 << 20, 950 * time.Millisecond},
+		"on no link":                {0, poll, 1 << 20, time.Second},
+	} {
+		var node catchUp
+		got, now := never, clock.Instant(time.Hour)
+		for lag, polls := c.first, 0; polls < 300 && got == never; lag, polls, now = max(0, lag+c.step), polls+1, now.Add(poll) {
+			if node.judge(now, lag, c.backlog); node.keysOnly {
+				got = lag
+			}
+		}
+		if got != c.keysAt || (c.first == 0 && got >= protocol.UsableAlone) {
+			t.Errorf("%s: the rows stop at a lag of %v, want %v", name, got, c.keysAt)
+		}
+		if node.judge(now, behindAge/2-1, c.backlog); node.keysOnly {
+			t.Errorf("%s: a node that has caught up gets no rows", name)
+		}
+	}
+}
