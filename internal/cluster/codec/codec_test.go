@@ -2,7 +2,6 @@ package codec_test
 
 import (
 	"bytes"
-	"encoding/gob"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -177,15 +176,6 @@ func BenchmarkFeed(b *testing.B) {
 		for b.Loop() {
 			d.Reset(input)
 			_ = messages.Decode(d, into)
-		}
-	})
-	b.Run("both with gob", func(b *testing.B) {
-		var pipe bytes.Buffer
-		e, d := gob.NewEncoder(&pipe), gob.NewDecoder(&pipe)
-		for b.Loop() {
-			if err := errors.Join(e.Encode(&m), d.Decode(new(protocol.Message))); err != nil {
-				b.Fatal(err)
-			}
 		}
 	})
 }
