@@ -84,7 +84,15 @@ func TestOnlyChangesFillsCopiesAndUsesDependOnTheInput(t *testing.T) {
 			t.Fatal(seed)
 		}
 		clear(input)
+		// A poll, a report and its feed are lent, but not what their fields hold.
+		if got.Poll != nil {
+			got.Poll = new(*got.Poll)
+		}
+		if got.Report != nil {
+			got.Report = new(*got.Report)
+		}
 		if r := want.Report; r != nil && r.Feed != nil {
+			got.Report.Feed = new(*got.Report.Feed)
 			r.Feed.Listed, got.Report.Feed.Listed = nil, nil
 			// A node keeps other parts of a commit, such as its filter.
 			got.Report.Feed.Commits = slices.Clone(got.Report.Feed.Commits)

@@ -13,8 +13,8 @@
 //	changes  the shards commit at their full rate
 //	misses   and all nodes' clients read keys that no node holds
 //	reads    and the whole node's clients read the active rows
-//	surge    as misses, with a multiple of the commits
-//	pause    as misses, while the whole node is stopped
+//	surge    as changes, with a multiple of the commits
+//	pause    as changes, while the whole node is stopped
 //
 // The defaults are ten times Tramline's load, on a tenth of its rows:
 //

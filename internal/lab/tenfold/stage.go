@@ -36,8 +36,8 @@ func (p pacing) stages(o Options, names []string) (stages []stage, _ error) {
 		"changes": {changes: o.Changes},
 		"misses":  {changes: o.Changes, misses: o.Misses},
 		"reads":   {changes: o.Changes, misses: o.Misses, reads: o.Reads},
-		"surge":   {changes: o.Changes * p.surge, misses: o.Misses},
-		"pause":   {changes: o.Changes, misses: o.Misses, pause: p.pause},
+		"surge":   {changes: o.Changes * p.surge},
+		"pause":   {changes: o.Changes, pause: p.pause},
 	}
 	for _, name := range names {
 		s, ok := known[name]
