@@ -203,6 +203,15 @@ groups:
           description: >-
             Clients and other nodes will then refuse it. Replace its file and its key's, and reload.
 
+      - alert: FreshetCannotSaveRows
+        expr: freshet_data_dir_healthy == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot save its rows"
+          description: >-
+            Reads go on, but a restart of all nodes would find it cold. freshet status says what is wrong with its data_dir.
+
       - alert: FreshetNodeRefusals
         expr: >
           sum by (job, instance) (rate(freshet_refusals_total{reason=~"overload|no_owner|other"}[2m]))

@@ -11,6 +11,9 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/freshet/freshet/internal/lab/released"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/node/admin"
 	"github.com/freshet/freshet/internal/node/datadir"
@@ -40,6 +43,8 @@ type saver struct {
 	truth map[string]string
 	// shardOf defaults to the first shard.
 	shardOf func(key string) *shard
+	// open, if set, is a connection on which a save finds someWrites uncommitted.
+	open *pgconn.PgConn
 }
 
 func deploySavers(t *testing.T, l layout) *saver {
@@ -52,9 +57,18 @@ func deploySavers(t *testing.T, l layout) *saver {
 	c.launch()
 	c.awaitFresh()
 	for id := 1; id <= savedTrips+savedAbsences; id++ {
-		c.truth[tripKey(id)] = fmt.Sprint("SELECT to_json(t)::text FROM trips t WHERE id = ", id)
+		c.truth[tripKey(id)] = tripQuery(id)
 	}
 	return c
+}
+
+func tripQuery(id int) string {
+	return fmt.Sprint("SELECT to_json(t)::text FROM trips t WHERE id = ", id)
+}
+
+func (c *saver) byParity(key string) *shard {
+	id, _ := strconv.Atoi(strings.TrimPrefix(key, "trips:"))
+	return c.shards[id%2]
 }
 
 func (c *saver) dataDir(n *node) string { return filepath.Join(c.dir, n.name+".rows") }
@@ -85,10 +99,15 @@ func (c *saver) stopNode(n *node) (rows int) {
 func (c *saver) saveAndStop(n *node) {
 	c.Helper()
 	eventually(c.T, func() error {
+		if c.open != nil {
+			check(c.T, c.open.Exec(c.Context(), "ROLLBACK").Close()) // or no stream could start
+		}
 		if !n.Alive() {
 			c.startNode(n)
 		}
-		c.awaitFresh()
+		if c.awaitFresh(); c.open != nil {
+			check(c.T, c.open.Exec(c.Context(), "BEGIN;"+someWrites).Close())
+		}
 		for key := range c.truth {
 			c.warm(key)
 		}
@@ -186,7 +205,6 @@ func TestSavedRowsThatChangedMeanwhileAreLeftOut(t *testing.T) {
 	c := deploySavers(t, solo.with(savedSchema, savedTables))
 	s := c.shards[0]
 	sql := func(text string) func() { return func() { s.exec(text) } }
-	early := pgtest.Connect(t, s.Primary().DSN).PgConn()
 	for driver := 1; driver <= 3; driver++ {
 		c.truth[fmt.Sprint("drivers_trips:", driver)] = fmt.Sprint(`SELECT coalesce('[' || string_agg(to_json(t)::text, ',' ORDER BY id) || ']', '[]')
 			FROM (SELECT id, status FROM trips WHERE driver = `, driver, ") t")
@@ -194,10 +212,19 @@ func TestSavedRowsThatChangedMeanwhileAreLeftOut(t *testing.T) {
 	c.play(
 		downtime{name: "updates, deletes and inserts", happen: sql(someWrites), keeps: unchangedBySomeWrites},
 		downtime{name: "a transaction from before the save commits", keeps: unchangedBySomeWrites,
-			before: func() { check(t, early.Exec(t.Context(), "BEGIN;"+someWrites).Close()) },
-			happen: func() { check(t, early.Exec(t.Context(), "COMMIT").Close()) }},
+			before: func() { c.open = pgtest.Connect(t, s.Primary().DSN).PgConn() },
+			happen: func() {
+				check(t, c.open.Exec(t.Context(), "COMMIT").Close())
+				c.open = nil
+			}},
 		downtime{name: "one transaction of 5,000 rows", keeps: savedTrips - 20,
 			happen: sql("UPDATE trips SET status = 'done' WHERE id <= 10; INSERT INTO trips SELECT id, id, 'new', '' FROM generate_series(2001, 7000) id")},
+		downtime{name: "a list gets a where", happen: func() {
+			c.tables = strings.Replace(c.tables, "by: [driver]", "by: [driver], where: {id: [1, 2, 51]}", 1)
+			for key, query := range c.truth {
+				c.truth[key] = strings.Replace(query, "WHERE driver", "WHERE id IN (1, 2, 51) AND driver", 1)
+			}
+		}},
 	)
 }
 
@@ -376,10 +403,7 @@ func TestAClusterKeepsItsRowsThroughFailoversMovesAndRestarts(t *testing.T) {
 	for id := range savedAbsences {
 		delete(c.truth, tripKey(savedTrips+1+id))
 	}
-	c.shardOf = func(key string) *shard {
-		id, _ := strconv.Atoi(strings.TrimPrefix(key, "trips:"))
-		return c.shards[id%2]
-	}
+	c.shardOf = c.byParity
 	c.awaitTripwire()
 	first, second := c.nodes[0], c.nodes[1]
 	copied := func(n *node) uint64 {
@@ -434,4 +458,30 @@ func TestAClusterKeepsItsRowsThroughFailoversMovesAndRestarts(t *testing.T) {
 	if rows := loaded(second); rows > 0 {
 		t.Errorf("it loaded %d rows from before the drop", rows)
 	}
+}
+
+// Its keepers do not say what has changed, and its nodes copy everything.
+func TestANodeWithSavedRowsWarmsUpBesideTheLastRelease(t *testing.T) {
+	t.Parallel()
+	c := &saver{tier: newTier(t), truth: map[string]string{}}
+	for shard := range 2 {
+		c.addShard(solo.with(fmt.Sprint(savedSchema, "; DELETE FROM trips WHERE id % 2 <> ", shard), "trips")).exec(released.Last.SetUp(t, shard))
+	}
+	c.program, c.settings, c.shardOf = released.Last.Program(t), fourBuckets, c.byParity
+	c.start(3)
+	for id := 1; id <= 20; id++ {
+		c.truth[tripKey(id)] = tripQuery(id)
+	}
+	n := c.nodes[2]
+	check(t, complain(n.Stop(syscall.SIGTERM, patience), "%s did not stop", n.name))
+	n.settings = "data_dir: " + n.name + ".rows\n"
+	c.saveAndStop(n)
+	for _, s := range c.shards {
+		s.exec("UPDATE trips SET status = 'done' WHERE id <= 10")
+	}
+	c.startNode(n)
+	for key := range c.truth {
+		c.kept(key)
+	}
+	c.agrees(n)
 }

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -28,6 +29,8 @@ import (
 const (
 	// reaskAge is when a question is repeated, in case its answer was lost.
 	reaskAge = time.Second
+	// unprovedPatience is how long a node asks again for log that could not be read. Nodes that start together may use up the senders.
+	unprovedPatience = 4 * time.Second
 	// loadPatience is how long a file may bring no row, before the node stops noting changes for it.
 	loadPatience = time.Minute
 )
@@ -37,6 +40,8 @@ type loading struct {
 	saved *Saved
 	// openedAt is when the header was read, and tookAt when the last rows were.
 	openedAt, tookAt clock.Instant
+	// unprovedAt is when a keeper first could not tell, or zero.
+	unprovedAt clock.Instant
 	// abandoned says why no more rows will be loaded.
 	abandoned string
 
@@ -149,12 +154,14 @@ func (ks *Keepers) takeChanged(now clock.Instant, k *Link, answer *protocol.Chan
 		l.abandon(anotherLog)
 		return
 	case answer.Finding != protocol.SameLog:
-		l.abandon("the log since then cannot be read; allow scouts, and keep enough WAL")
+		if l.unprovedAt = cmp.Or(l.unprovedAt, now); now.Sub(l.unprovedAt) >= unprovedPatience {
+			l.abandon("the log since then cannot be read; allow scouts, and keep enough WAL")
+		}
 		return
 	case l.question.After != place && l.stream != from:
 		l.startOver(l.course) // Beyond the applied position, two streams may differ.
 	default:
-		l.stream = from
+		l.stream, l.unprovedAt = from, 0
 		l.noteAnswer(answer)
 		if place <= s.next.Applied && s.next.Applied <= answer.Through {
 			l.caughtUp = s.next.Applied

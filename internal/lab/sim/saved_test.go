@@ -135,6 +135,11 @@ func TestSavedRowsAmongRandomFaults(t *testing.T) {
 	keepsPromises(t, RandomRestarts, 300)
 }
 
+func TestSavedListsAmongRandomFaults(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, RandomRestarts.WithLookups(), 100)
+}
+
 func TestSavedRowsAreNeverWrong(t *testing.T) {
 	t.Parallel()
 	for _, h := range savedHistories {

@@ -27,6 +27,7 @@ import (
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/node/datadir"
 )
 
 const (
@@ -56,7 +57,7 @@ func (n *fakeNode) Report() Report {
 	var traffic meter.Meter
 	traffic.SetTables([]string{"trips"})
 	traffic.End(traffic.Begin([]byte("trips:1"), read.Bounded, clock.Now()), read.Refused, read.OriginLimit)
-	return Report{Entries: n.reports, Traffic: traffic.Counts(), Shards: []ShardStatus{
+	return Report{Entries: n.reports, SavedRows: &datadir.Status{Shards: make([]datadir.ShardStatus, 2)}, Traffic: traffic.Counts(), Shards: []ShardStatus{
 		{
 			Fresh: true, HorizonAge: 80 * time.Millisecond, Guard: "node0", Counts: Counts{Reads: 100, Hits: 98}, Queries: map[string]uint64{"probe": 30},
 			Members: []MemberStatus{{Name: "s0m0", Role: Primary}, {Name: "s0m1", Role: Replica}},

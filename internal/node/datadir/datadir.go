@@ -35,8 +35,10 @@ const (
 	// A stop allows its save shortestStop and the time that its bytes take at stopRate, up to longestStop.
 	shortestStop, longestStop = 3 * time.Second, time.Minute
 	stopRate                  = 200e6
-	// stallPatience is how long anybody waits for a disk that makes no progress.
-	stallPatience = time.Second
+	// stallPatience is how long it waits for a disk that makes no progress. To replace a file of gigabytes can take a second.
+	stallPatience = 3 * time.Second
+	// dropPatience is how long an operator's drop waits for the files to go.
+	dropPatience = time.Second
 	// reviewTick is how soon a file goes once it has expired, or a spot check has dropped a table.
 	reviewTick = time.Second
 )
@@ -138,7 +140,7 @@ func (d *Dir) run() {
 			return
 		case <-d.stopping:
 			d.disk.clearLoads()
-			d.saveForStop()
+			d.save(final)
 			return
 		case <-trusted:
 			d.disk.clearLoads()
@@ -149,7 +151,7 @@ func (d *Dir) run() {
 			close(reviewed)
 		case <-due:
 			due = time.After(d.nextPeriod())
-			d.save(saved.BeginSave(d.Cache), periodic)
+			d.save(periodic)
 		}
 	}
 }
@@ -189,7 +191,7 @@ func (d *Dir) Dropped(ctx context.Context) error {
 	if d == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, stallPatience)
+	ctx, cancel := context.WithTimeout(ctx, dropPatience)
 	defer cancel()
 	reviewed := make(chan struct{})
 	select {

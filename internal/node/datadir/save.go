@@ -14,10 +14,16 @@ import (
 // peakRate is the most bytes a second that a periodic save writes. It takes about a fifth of a core.
 const peakRate = 150e6
 
-// A stop waits this long for its shards to have a place, as they lack for a moment when another node has just stopped.
+// A periodic save syncs each file after syncBytes. A sync of gigabytes would seem to hang, and those pages count against a container's memory.
+const syncBytes = 8 << 20
+
+// A save waits this long for its shards to have a place, as they lack for a moment when their keepers change.
 const placePatience = 500 * time.Millisecond
 
-var errInterrupted = saved.NoPlace("the node is stopping")
+const (
+	errInterrupted = saved.NoPlace("the node is stopping")
+	errLoading     = saved.NoPlace("the rows that were saved before are still being loaded")
+)
 
 // occasion is why a node saves.
 type occasion uint8
@@ -29,7 +35,7 @@ const (
 	final
 )
 
-func (d *Dir) saveForStop() {
+func (d *Dir) takePlaces() *saved.Save {
 	save := saved.BeginSave(d.Cache)
 	lacksPlace := func(f saved.File) bool { return f.Err != nil }
 	for began := time.Now(); slices.ContainsFunc(save.Files, lacksPlace) && time.Since(began) < placePatience && d.ctx.Err() == nil; {
@@ -37,23 +43,27 @@ func (d *Dir) saveForStop() {
 		d.progress.Add(1)
 		save = saved.BeginSave(d.Cache)
 	}
-	d.save(save, final)
+	return save
 }
 
 // save replaces the file of each shard that has a place. Any failure leaves the earlier file.
-func (d *Dir) save(save *saved.Save, why occasion) {
-	if !d.Cache.Warm() {
-		return // The earlier files may have more.
-	}
+func (d *Dir) save(why occasion) {
 	if err := d.disk.claim(); err != nil || d.ctx.Err() != nil {
 		d.noteProblem(err)
 		return
 	}
+	save, loads := d.takePlaces(), d.Status().Shards
 	began, files := time.Now(), make([]*os.File, len(save.Files))
 	expires := began.Add(d.nextPeriod() + lifetime)
 	save.Create(d.Owner(), began, expires, func(shard keyspace.Shard) (_ io.Writer, err error) {
+		if int(shard) < len(loads) && loads[shard].Load.State == Loading {
+			return nil, errLoading // The memory lacks rows that the file has.
+		}
 		d.progress.Add(1)
 		files[shard], err = os.OpenFile(d.disk.file(shard)+newSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+		if why == periodic {
+			return &syncingWriter{file: files[shard]}, err
+		}
 		return files[shard], err
 	})
 	interruption := d.scan(save, why)
@@ -133,4 +143,17 @@ func (d *Dir) finish(file *os.File, shard keyspace.Shard, err error, why occasio
 		_ = os.Remove(file.Name()) // The next save or start does it otherwise.
 	}
 	return err
+}
+
+type syncingWriter struct {
+	file     *os.File
+	unsynced int
+}
+
+func (w *syncingWriter) Write(block []byte) (n int, err error) {
+	n, err = w.file.Write(block)
+	if w.unsynced += n; err == nil && w.unsynced >= syncBytes {
+		w.unsynced, err = 0, w.file.Sync()
+	}
+	return n, err
 }
