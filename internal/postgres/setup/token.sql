@@ -75,6 +75,13 @@ BEGIN
 END
 $$;
 
+-- Names the client's present query. A simple query's statements all have the same.
+CREATE OR REPLACE FUNCTION freshet.query_stamp() RETURNS text LANGUAGE sql STABLE RETURN encode(timestamptz_send(statement_timestamp()), 'hex');
+
+-- What freshet.try_ticket has said in this query, if anything: "ticket", or the synchronous_commit of a transaction that got none.
+CREATE OR REPLACE FUNCTION freshet.tried() RETURNS text LANGUAGE sql STABLE
+  RETURN CASE WHEN current_setting('freshet.tried', true) ^@ freshet.query_stamp() THEN substr(current_setting('freshet.tried'), 17) END;
+
 -- Call this after COMMIT. Reads that carry the result see the commit, for the given keys or, with none, for the whole shard.
 --
 -- Every commit pays for this. The usual call reads no table, and reaches few expressions, since each transaction prepares those anew.
@@ -84,6 +91,7 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   -- The Go client has seen for itself how its commit ran and ended. It says so in its query.
   observed   boolean := current_query() ^@ 'SELECT freshet.token(VARIADIC $1::pg_catalog.text[]) /* commit observed */';
+  tried      text    := freshet.tried();
   -- So much of the log must be durable. A commit that logs nothing waits for no replica, although it may be a retry that has found its write done.
   target     pg_lsn;
   flushed    pg_lsn;
@@ -98,7 +106,9 @@ DECLARE
   key        text;
   widened    boolean;
 BEGIN
-  IF pg_is_in_recovery() THEN
+  IF tried = 'ticket' THEN
+    RETURN NULL;
+  ELSIF pg_is_in_recovery() THEN
     RAISE 'freshet.token was called on a replica; call it on the connection that committed'
       USING ERRCODE = 'object_not_in_prerequisite_state';
   ELSIF pg_current_xact_id_if_assigned() IS NOT NULL THEN
@@ -112,17 +122,16 @@ BEGIN
     -- Only a simple query that began the transaction is sure to end it.
     unfinished := statement_timestamp() <> transaction_timestamp() AND freshet.renew_plans();
     recording := NOT unfinished OR freshet.began_transaction();
-    IF freshet.called_plainly() THEN
+    IF tried IS NOT NULL THEN
+      PERFORM set_config('synchronous_commit', tried, true); -- The query is one of our clients', and ends with this call.
+    ELSIF freshet.called_plainly() THEN
       NULL; -- A driver without autocommit goes on from such a call to its next write, in the same transaction.
     ELSIF freshet.called_alone() IS NOT TRUE THEN
       PERFORM freshet.forbid_writes(), freshet.renew_plans();
       recording := NOT unfinished AND freshet.called_last();
       unfinished := false;
     END IF;
-    IF current_setting('synchronous_commit') = ANY (freshet.too_weak(freshet.compiled())) THEN
-      PERFORM freshet.refuse_weak_commit();
-    END IF;
-    target := pg_current_wal_insert_lsn();
+    target := CASE WHEN current_setting('synchronous_commit') <> ALL (freshet.too_weak(freshet.compiled())) THEN pg_current_wal_insert_lsn() END;
   END IF;
   IF (freshet.compiled()->'quorum')::boolean AND current_setting('synchronous_standby_names') = '' THEN
     RAISE 'no token: this shard is declared with acks: quorum, but synchronous_standby_names is empty'
