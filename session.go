@@ -69,7 +69,7 @@ func (s *Session) primaries(shard keyspace.Shard) []token.Primary {
 // header. Each read drops what is old enough for every read to reflect, so it can become empty.
 func (s *Session) Token() string { return s.tokens().Text() }
 
-// Add makes the session cover another token as well, such as one from SELECT freshet.token(...).
+// Add makes the session cover another token as well, such as a ticket from freshet.ticket(...), once its transaction has committed.
 // If the token is malformed it returns ErrInvalid and changes nothing.
 func (s *Session) Add(token string) error {
 	if err := s.tokens().Add(token); err != nil {

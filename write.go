@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/freshet/freshet/internal/client/commit"
+	"github.com/freshet/freshet/internal/model/token"
 )
 
 // DB begins transactions on one shard's primary: a *pgxpool.Pool, a *pgxpool.Conn or a *pgx.Conn.
@@ -47,19 +48,20 @@ func (tx *Tx) Rollback(ctx context.Context) error {
 // If ctx ends during the commit, that is cancelled in the background, and a pgxpool may lack the connection
 // for up to 15 s. A pgx tracer sees a "commit" that ends with a cancelled context; that call sends nothing.
 //
-// After its eighth commit, a direct connection in pgx's default mode prepares two statements. If DISCARD ALL
-// removes them, one commit takes a second round trip and leaves an error in the server's log.
+// The token is a ticket, which is taken just before the commit. Where there can be none, as while tickets are switched off, the call
+// takes a token after it. If a connection had been getting tickets, that takes it a second round trip once, and leaves an error in the server's log.
 func (s *Session) Write(ctx context.Context, db DB, change func(*Tx) error) error {
 	return s.WriteTx(ctx, db, pgx.TxOptions{}, change)
 }
 
 // WriteTx is Write with options, such as the isolation level.
 func (s *Session) WriteTx(ctx context.Context, db DB, options pgx.TxOptions, change func(*Tx) error) error {
-	tx := new(Tx)
-	return s.cover(commit.Write(ctx, db, options, &tx.owned, func(begun pgx.Tx) error {
+	tx, place := new(Tx), s.tokens().BeginWrite()
+	text, err := commit.Write(ctx, db, options, &tx.owned, func(begun pgx.Tx) error {
 		tx.Tx = begun
 		return change(tx)
-	}))
+	})
+	return s.cover(place, text, err)
 }
 
 // Commit is for a transaction that other code has begun; prefer Write. It commits tx in place of
@@ -76,9 +78,11 @@ func (s *Session) WriteTx(ctx context.Context, db DB, options pgx.TxOptions, cha
 // after a stall, each write can get a connection just in time to lose it, and none commits while the load lasts.
 func (s *Session) Commit(ctx context.Context, tx pgx.Tx, keys ...string) error {
 	if _, owned := tx.(*Tx); owned {
-		return s.cover("", fmt.Errorf("%w: %w", ErrNotCommitted, commit.ErrOwnedByWrite))
+		return commitError{fmt.Errorf("%w: %w", ErrNotCommitted, commit.ErrOwnedByWrite)}
 	}
-	return s.cover(commit.Begun(ctx, tx, keys))
+	place := s.tokens().BeginWrite()
+	text, err := commit.Begun(ctx, tx, keys)
+	return s.cover(place, text, err)
 }
 
 // CommitSQL is Commit for package database/sql, and takes one more round trip. The transaction must
@@ -88,14 +92,16 @@ func (s *Session) Commit(ctx context.Context, tx pgx.Tx, keys ...string) error {
 // The second round trip ends an empty transaction. If that is not done 1 s after ctx has ended, the
 // connection is closed, and the call returns the commit's outcome.
 func (s *Session) CommitSQL(ctx context.Context, tx *sql.Tx, keys ...string) error {
-	return s.cover(commit.SQL(ctx, tx, keys))
+	place := s.tokens().BeginWrite()
+	text, err := commit.SQL(ctx, tx, keys)
+	return s.cover(place, text, err)
 }
 
 // cover ends a commit, whose token the session gains.
-func (s *Session) cover(token string, err error) error {
+func (s *Session) cover(place token.Write, text string, err error) error {
 	if err == nil {
 		s.noting().Note(s.tokens())
-		if err = s.tokens().Add(token); err != nil {
+		if err = s.tokens().AddCommitted(place, text); err != nil {
 			err = fmt.Errorf("%w: %w", ErrNoToken, err)
 		}
 	}

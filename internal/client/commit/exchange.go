@@ -22,25 +22,25 @@ const (
 	firstCancelPause, longestCancelPause = 50 * time.Millisecond, time.Second
 )
 
-// exchange sends a batch that ends in Sync, and passes each message of the reply to note. It speaks
+// exchange sends a query, and passes each message of the reply to note. It speaks
 // the protocol itself, because pgx shows notices only to a handler that was set before the connection
 // was made. If it returns an error, conn is closed.
-func exchange(ctx context.Context, db *pgx.Conn, batch []byte, note func(pgproto3.BackendMessage)) error {
+func exchange(ctx context.Context, db *pgx.Conn, query []byte, note func(pgproto3.BackendMessage)) error {
 	conn := db.PgConn()
 	socket := conn.Conn()
 	write := func() {
-		if _, err := socket.Write(batch); err != nil {
+		if _, err := socket.Write(query); err != nil {
 			_ = socket.Close()
 		}
 	}
 	var writing sync.WaitGroup
-	if takesAtOnce(socket, batch) {
+	if takesAtOnce(socket, query) {
 		write()
 	} else {
-		writing.Go(write) // The server stops reading a long batch while nobody takes its notices.
+		writing.Go(write) // The server stops reading a long query while nobody takes its notices.
 	}
 
-	// Only the reading is interrupted, since the server would wait for the rest of a torn batch.
+	// Only the reading is interrupted, since the server would wait for the rest of a torn query.
 	interrupted := make(chan struct{})
 	stop := context.AfterFunc(ctx, func() {
 		defer close(interrupted)
@@ -63,17 +63,17 @@ func exchange(ctx context.Context, db *pgx.Conn, batch []byte, note func(pgproto
 	return nil
 }
 
-// shortBatchBytes fit in the smallest buffer that the kernel gives a socket.
-const shortBatchBytes = 2048
+// shortQueryBytes fit in the smallest buffer that the kernel gives a socket.
+const shortQueryBytes = 2048
 
 // takesAtOnce reports whether a write cannot wait, and so needs no goroutine, which would wake a thread.
 // The kernel's buffer is empty, since the server has answered all that was sent. A connection of the application's own may have none.
-func takesAtOnce(socket net.Conn, batch []byte) bool {
+func takesAtOnce(socket net.Conn, query []byte) bool {
 	switch socket := socket.(type) {
 	case *tls.Conn:
-		return takesAtOnce(socket.NetConn(), batch)
+		return takesAtOnce(socket.NetConn(), query)
 	case *net.TCPConn, *net.UnixConn:
-		return len(batch) <= shortBatchBytes
+		return len(query) <= shortQueryBytes
 	}
 	return false
 }
@@ -88,7 +88,7 @@ func receiveReply(receive func() (pgproto3.BackendMessage, error), note func(pgp
 	}
 }
 
-// abandon closes conn, and ends its batch in the background. A backend that waits for a replica or a
+// abandon closes conn, and ends its query in the background. A backend that waits for a replica or a
 // lock does not notice a closed socket, so it is cancelled until it has replied.
 func abandon(conn *pgconn.PgConn) {
 	taken, err := conn.Hijack()

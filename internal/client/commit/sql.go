@@ -13,18 +13,18 @@ import (
 
 // SQL is Begun for package database/sql.
 func SQL(ctx context.Context, tx *sql.Tx, keys []string) (token string, _ error) {
-	batch := sqlBatch{keys: keys}
-	_, err := tx.ExecContext(ctx, "COMMIT", &batch)
-	ended := batch.limit(ctx)
-	if batch.reply.committed {
+	sender := sqlCommit{keys: keys}
+	_, err := tx.ExecContext(ctx, "COMMIT", &sender)
+	ended := sender.limit(ctx)
+	if sender.reply.committed {
 		_ = tx.Commit()
 	} else {
 		_ = tx.Rollback()
 	}
 	ended()
 	switch {
-	case batch.ran:
-		err = batch.err
+	case sender.ran:
+		err = sender.err
 	case errors.Is(err, sql.ErrTxDone):
 		err = endedAlready(err)
 	case ctx.Err() != nil:
@@ -32,12 +32,12 @@ func SQL(ctx context.Context, tx *sql.Tx, keys []string) (token string, _ error)
 	default:
 		err = fmt.Errorf("%w: is the driver pgx's stdlib? %w", ErrNotCommitted, err)
 	}
-	return batch.reply.token, err
+	return sender.reply.cover(), err
 }
 
-// sqlBatch sends Commit's batch. It poses as a pgx.QueryRewriter, which is the one way to the
+// sqlCommit sends Commit's query. It poses as a pgx.QueryRewriter, which is the one way to the
 // connection of a sql.Tx.
-type sqlBatch struct {
+type sqlCommit struct {
 	keys   []string
 	ran    bool
 	socket net.Conn
@@ -49,7 +49,7 @@ type sqlBatch struct {
 const endGrace = time.Second
 
 // limit closes the connection if ended has not been called by endGrace after ctx. The end of a sql.Tx heeds only the context of its start.
-func (b *sqlBatch) limit(ctx context.Context) (ended func()) {
+func (b *sqlCommit) limit(ctx context.Context) (ended func()) {
 	done := make(chan struct{})
 	stop := context.AfterFunc(ctx, func() {
 		select {
@@ -66,16 +66,16 @@ func (b *sqlBatch) limit(ctx context.Context) (ended func()) {
 	}
 }
 
-var errBatchRan = errors.New("the commit was sent in place of this statement")
+var errQueryRan = errors.New("the commit was sent in place of this statement")
 
 // RewriteQuery implements pgx.QueryRewriter.
-func (b *sqlBatch) RewriteQuery(ctx context.Context, conn *pgx.Conn, _ string, _ []any) (string, []any, error) {
+func (b *sqlCommit) RewriteQuery(ctx context.Context, conn *pgx.Conn, _ string, _ []any) (string, []any, error) {
 	b.ran, b.socket = true, conn.PgConn().Conn()
-	batch, err := newCommitBatch(conn, "", b.keys, true)
+	query, err := newQuery(conn, "", b.keys, true)
 	if b.err = checkReady(ctx, conn.PgConn(), err); b.err != nil {
-		return "", nil, errBatchRan
+		return "", nil, errQueryRan
 	}
-	b.reply, err = batch.send(ctx)
+	b.reply, err = query.send(ctx)
 	b.err = b.reply.verdict(err)
-	return "", nil, errBatchRan
+	return "", nil, errQueryRan
 }

@@ -63,7 +63,7 @@ func Write(ctx context.Context, db DB, options pgx.TxOptions, owned *Owned, chan
 		return "", notCommitted(err)
 	}
 	reply, err := commitAndClose(ctx, begun, options.CommitQuery, owned.Keys)
-	return reply.token, err
+	return reply.cover(), err
 }
 
 // isOpen reports whether neither a call nor a statement has ended tx.

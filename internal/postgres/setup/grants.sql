@@ -5,7 +5,7 @@
 -- The audiences that may call a function. One that runs with its owner's rights has none unless it is named here.
 CREATE OR REPLACE FUNCTION freshet.callers(function name, definer boolean) RETURNS text[] LANGUAGE sql IMMUTABLE
   RETURN CASE
-    WHEN function IN ('admission', 'await_admission', 'await_disk', 'await_quorum', 'check_write', 'database_id', 'followed_timeline', 'history', 'interlock', 'make_room_for_receipts', 'not_committing', 'note_reach', 'table_restored', 'ticket', 'watched_ticket') THEN '{everyone}'
+    WHEN function IN ('admission', 'await_admission', 'await_disk', 'await_quorum', 'check_write', 'database_id', 'followed_timeline', 'history', 'interlock', 'make_room_for_receipts', 'not_committing', 'note_reach', 'prepare_watch', 'table_restored', 'ticket') THEN '{everyone}'
     WHEN function IN ('admits_itself', 'commit_waits', 'confirmations', 'dates_promotion', 'disk_mark', 'promoted_by', 'receiver_name', 'replay_rests', 'runs', 'ticket_notes') THEN '{nodes}'
     WHEN function IN ('begin_move', 'compile_buckets') THEN '{movers}'
     WHEN function IN ('admit', 'grant_reads', 'mark_disk', 'name_directory', 'publish', 'switch_tickets') OR definer THEN '{}'

@@ -25,7 +25,7 @@ import (
 var definers = map[string]string{
 	"admission": everyone, "await_admission": everyone, "await_disk": everyone, "await_quorum": everyone, "followed_timeline": everyone,
 	"check_write": everyone, "database_id": everyone, "history": everyone, "interlock": everyone, "not_committing": everyone, "note_reach": everyone, "table_restored": everyone,
-	"make_room_for_receipts": everyone, "ticket": everyone, "watched_ticket": everyone,
+	"make_room_for_receipts": everyone, "prepare_watch": everyone, "ticket": everyone,
 
 	"admits_itself": "freshet", "commit_waits": "freshet", "confirmations": "freshet", "dates_promotion": "freshet",
 	"disk_mark": "freshet", "promoted_by": "freshet", "receiver_name": "freshet", "replay_rests": "freshet", "runs": "freshet", "ticket_notes": "freshet",

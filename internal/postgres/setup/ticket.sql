@@ -15,20 +15,13 @@ BEGIN
 END
 $$;
 
--- The place in the ring of this run's note, from 1. It must be no constant of a plan, which may be older than the note.
-CREATE OR REPLACE FUNCTION freshet.note_place() RETURNS bigint LANGUAGE sql RETURN freshet.notes_made() % 16 + 1;
-
-CREATE OR REPLACE FUNCTION freshet.store_position(field text, place bigint) RETURNS bigint LANGUAGE sql
-  RETURN setval((freshet.note_places(field))[place], (pg_current_wal_insert_lsn() - '0/0')::bigint);
+-- The place must be no constant of the plan, which may be older than the run's note.
+CREATE OR REPLACE FUNCTION freshet.store_position(field text) RETURNS bigint LANGUAGE sql
+  RETURN setval((freshet.note_places(field))[freshet.notes_made() % 16 + 1], (pg_current_wal_insert_lsn() - '0/0')::bigint);
 
 -- Stores the end of the log as the run's reach and then as its spare. It returns the lower of the two.
-CREATE OR REPLACE FUNCTION freshet.store_reach(place bigint) RETURNS bigint LANGUAGE sql
-  RETURN least(freshet.store_position('reach', place), freshet.store_position('spare', place));
-
--- A sequence's record bears no transaction id in a savepoint that has not written, but a message's always does.
--- The caller rolls its savepoint back, so no logical subscriber is sent the message. The stores stay.
-CREATE OR REPLACE FUNCTION freshet.make_mark(place bigint) RETURNS bigint LANGUAGE sql
-  RETURN CASE WHEN pg_logical_emit_message(true, 'freshet', '') IS NOT NULL THEN freshet.store_reach(place) END;
+CREATE OR REPLACE FUNCTION freshet.store_reach() RETURNS bigint LANGUAGE sql
+  RETURN least(freshet.store_position('reach'), freshet.store_position('spare'));
 
 -- A sequence's record takes 104 bytes or more. If the log has grown by less than three, the last two stores replaced no higher position.
 CREATE OR REPLACE FUNCTION freshet.stored_alone(reach bigint) RETURNS boolean LANGUAGE sql
@@ -41,29 +34,32 @@ CREATE OR REPLACE FUNCTION freshet.tickets_ready(shard jsonb) RETURNS boolean LA
     AND current_setting('synchronous_commit') <> ALL (freshet.too_weak(shard))
     AND (NOT (shard->'quorum')::boolean OR current_setting('synchronous_standby_names') <> '');
 
--- Whether a commit with no warning will show that it is durable. The client must be sent warnings, and under a quorum the commit must wait.
-CREATE OR REPLACE FUNCTION freshet.commit_is_watchable(shard jsonb) RETURNS boolean LANGUAGE sql
+-- Whether the query is one of our clients', which call a commit acknowledged if it ends with no warning.
+CREATE OR REPLACE FUNCTION freshet.commit_is_watched() RETURNS boolean LANGUAGE sql STABLE RETURN current_query() ^@ 'SAVEPOINT freshet_commit;';
+
+-- Whether they would be right. They must be sent warnings, and under a quorum the commit must wait.
+CREATE OR REPLACE FUNCTION freshet.silence_is_proof(shard jsonb) RETURNS boolean LANGUAGE sql STABLE
   RETURN current_setting('client_min_messages') <> 'error' AND (NOT (shard->'quorum')::boolean OR freshet.knows_commits_wait());
 
-CREATE OR REPLACE FUNCTION freshet.require_watchable() RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- Tries to make that so, and returns whether it is.
+CREATE OR REPLACE FUNCTION freshet.prepare_watch() RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM freshet.learn_commits_wait() WHERE (freshet.compiled()->'quorum')::boolean;
-  IF NOT freshet.commit_is_watchable(freshet.compiled()) THEN
-    RAISE 'no ticket: the client could not tell whether this commit waits for a replica, and will ask for a token after it' USING ERRCODE = 'object_not_in_prerequisite_state';
+  IF current_setting('client_min_messages') = 'error' THEN
+    SET LOCAL client_min_messages = warning;
   END IF;
+  RETURN NOT (freshet.compiled()->'quorum')::boolean OR freshet.learn_commits_wait();
 END
 $$;
 
--- Repairs a reach that the caller may have lowered, and moves the note's done on. It is always true.
-CREATE OR REPLACE FUNCTION freshet.tend_note() RETURNS boolean
+-- Repairs a reach that the caller may have lowered, and moves the note's done on.
+CREATE OR REPLACE FUNCTION freshet.tend_note() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   FOR attempt IN 1..16 LOOP
-    EXIT WHEN freshet.stored_alone(freshet.store_reach(freshet.note_place()));
+    EXIT WHEN freshet.stored_alone(freshet.store_reach());
   END LOOP;
   PERFORM setval(freshet.note_field(freshet.notes_made(), 'done'), pg_snapshot_xmin(pg_current_snapshot())::text::bigint);
-  RETURN true;
 END
 $$;
 
@@ -101,9 +97,10 @@ BEGIN
 END
 $$;
 
--- The last field of a part that names a key, or NULL if no part can. It fails for another shard's key.
-CREATE OR REPLACE FUNCTION freshet.key_field(key text) RETURNS text LANGUAGE sql
-  RETURN CASE WHEN freshet.check_key(key) AND octet_length(key) <= 96 THEN translate(encode(convert_to(key, 'UTF8'), 'base64'), E'+/=\n', '-_') END;
+-- The part that names a key, or NULL if none can. It fails for another shard's key.
+CREATE OR REPLACE FUNCTION freshet.keyed_ticket(whole text, key text) RETURNS text LANGUAGE sql
+  RETURN CASE WHEN freshet.check_key(key) AND octet_length(key) <= 96
+    THEN whole || '.' || translate(encode(convert_to(key, 'UTF8'), 'base64'), E'+/=\n', '-_') END;
 
 -- The parts for some keys. If one is misspelled or they are too long, it returns the whole shard's, which is always right.
 CREATE OR REPLACE FUNCTION freshet.keyed_tickets(whole text, keys text[]) RETURNS text
@@ -113,80 +110,72 @@ DECLARE
   key   text;
 BEGIN
   FOREACH key IN ARRAY keys LOOP
-    parts := left(parts || ',' || whole || '.' || freshet.key_field(key), 514);
+    parts := left(parts || ',' || freshet.keyed_ticket(whole, key), 514);
   END LOOP;
   RETURN CASE WHEN length(parts) < 514 THEN substr(parts, 2) ELSE whole END;
 END
 $$;
 
--- The ticket for a mark that has just been made. About one call in a hundred tends the note for the sake of its done.
-CREATE OR REPLACE FUNCTION freshet.finish_ticket(shard jsonb, mark bigint, last_field text) RETURNS text LANGUAGE sql
-  RETURN CASE WHEN (freshet.stored_alone(mark) AND mark % 8192 >= 64) OR freshet.tend_note()
-    THEN concat_ws('.', freshet.ticket_head(shard), to_hex(mark), ltrim(encode(xid8send(pg_current_xact_id()), 'hex'), '0'), last_field) END;
-
--- Two functions give tickets, and have the same steps. One could call the other, but a call costs a twentieth of a write.
+-- Call this in a transaction, and keep the result only if that commits. Reads that carry it see the commit, for the given keys or, with none, for the whole shard.
 --
--- The usual call reads no table, and reaches few expressions, since each transaction prepares those anew.
+-- Every write pays for this. The usual call reads no table, and reaches few expressions, since each transaction prepares those anew.
 -- freshet.tickets_ready locks freshet.ticketed until the transaction ends. That brings in any move or set-up since it began,
 -- and makes a later release wait for it. So a bucket that the ticket finds open is not released before the commit.
-DO $do$
+CREATE OR REPLACE FUNCTION freshet.ticket(VARIADIC keys text[] DEFAULT '{}') RETURNS text
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  template CONSTANT text := $template$
-    CREATE OR REPLACE FUNCTION freshet.%s(VARIADIC keys text[] DEFAULT '{}') RETURNS text
-    LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-    DECLARE
-      place  bigint;
-      mark   bigint;
-      field  text;
-      ticket text;
-    BEGIN
-      IF pg_is_in_recovery() THEN
-        RAISE 'no ticket: this is a replica; call freshet.ticket in the transaction that writes' USING ERRCODE = 'read_only_sql_transaction';
-      ELSIF (freshet.gives_tickets() AND freshet.tickets_ready(freshet.compiled()) AND %s) IS NOT TRUE THEN
-        PERFORM freshet.prepare_tickets()%s;
-      END IF;
-      BEGIN
-        place := freshet.note_place();
-        mark := freshet.make_mark(place);
-        field := CASE WHEN cardinality(keys) = 1 THEN freshet.key_field(keys[array_lower(keys, 1)]) END;
-        ticket := freshet.finish_ticket(freshet.compiled(), mark, field);
-        IF cardinality(keys) > 1 THEN
-          ticket := freshet.keyed_tickets(ticket, keys);
-        END IF;
-        %s
-      END;
-    END
-    $$ $template$;
+  mark   bigint;
+  ticket text;
 BEGIN
-  -- Call this in a transaction, and keep the result only if that commits. Reads that carry it see the commit, for the given keys or, with none, for the whole shard.
-  EXECUTE format(template, 'ticket', 'true', '', $end$RAISE SQLSTATE 'FR0T0';
-      EXCEPTION
-        WHEN SQLSTATE 'FR0T0' THEN
-          RETURN ticket;
-        WHEN SQLSTATE 'FR002' THEN -- The check of keys speaks of a token after its commit.
-          RAISE '%', regexp_replace(SQLERRM, '^no token(.*)\. The transaction was committed and must not be retried$', 'no ticket\1')
-            USING ERRCODE = 'FR003', HINT = 'Nothing was committed. Retry on the shard that has the key.';$end$);
-  -- Our clients call this just before COMMIT, in a savepoint that they roll back. It gives a ticket only if they can tell how the commit ends.
-  EXECUTE format(template, 'watched_ticket', 'freshet.commit_is_watchable(freshet.compiled())', ', freshet.require_watchable()', 'RETURN ticket;');
+  IF pg_is_in_recovery() THEN
+    RAISE 'no ticket: this is a replica; call freshet.ticket in the transaction that writes' USING ERRCODE = 'read_only_sql_transaction';
+  ELSIF (freshet.gives_tickets() AND freshet.tickets_ready(freshet.compiled())) IS NOT TRUE THEN
+    PERFORM freshet.prepare_tickets();
+  END IF;
+  IF freshet.commit_is_watched() AND NOT freshet.silence_is_proof(freshet.compiled()) AND NOT freshet.prepare_watch() THEN
+    RAISE 'no ticket: commits are not yet seen to wait for synchronous_standby_names, so the client will ask for a token' USING ERRCODE = 'object_not_in_prerequisite_state';
+  END IF;
+  BEGIN
+    -- A sequence's record bears no transaction id in a savepoint that has not written, but a message's always does.
+    -- This block is rolled back, so no logical subscriber is sent the message. The stores and the variables stay.
+    mark := CASE WHEN pg_logical_emit_message(true, 'freshet', '') IS NOT NULL THEN freshet.store_reach() END;
+    -- About one call in a hundred tends the note for the sake of its done.
+    IF NOT freshet.stored_alone(mark) OR mark % 8192 < 64 THEN
+      PERFORM freshet.tend_note();
+    END IF;
+    ticket := concat_ws('.', freshet.ticket_head(freshet.compiled()), to_hex(mark), to_hex(pg_current_xact_id()::text::bigint));
+    IF cardinality(keys) = 1 THEN
+      ticket := coalesce(freshet.keyed_ticket(ticket, keys[array_lower(keys, 1)]), ticket);
+    ELSIF cardinality(keys) > 1 THEN
+      ticket := freshet.keyed_tickets(ticket, keys);
+    END IF;
+    RAISE SQLSTATE 'FR0T0';
+  EXCEPTION
+    WHEN SQLSTATE 'FR0T0' THEN
+      RETURN ticket;
+    WHEN SQLSTATE 'FR002' THEN -- The check of keys speaks of a token after its commit.
+      RAISE '%', regexp_replace(SQLERRM, '^no token(.*)\. The transaction was committed and must not be retried$', 'no ticket\1')
+        USING ERRCODE = 'FR003', HINT = 'Nothing was committed. Retry on the shard that has the key.';
+  END;
 END
-$do$;
+$$;
 
--- The same for a client that does not know whether it will get one, and so ends its query with COMMIT and freshet.token.
+-- For a client of ours that does not know whether it will get a ticket, and so ends its query with COMMIT and freshet.token.
 -- It returns NULL in place of an error. It leaves word for freshet.token, which then gives nothing, or judges the commit's own synchronous_commit.
 CREATE OR REPLACE FUNCTION freshet.try_ticket(VARIADIC keys text[] DEFAULT '{}') RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   ticket text;
 BEGIN
-  IF freshet.gives_tickets() THEN
+  -- A refusal would undo what freshet.prepare_watch learns, which may take it several calls.
+  IF freshet.gives_tickets() AND NOT current_setting('transaction_read_only')::boolean AND freshet.prepare_watch() THEN
     BEGIN
-      ticket := freshet.watched_ticket(VARIADIC keys);
-      RAISE SQLSTATE 'FR0T0';
+      ticket := freshet.ticket(VARIADIC keys);
     EXCEPTION WHEN OTHERS THEN
       NULL;
     END;
   END IF;
-  PERFORM set_config('freshet.tried', concat(freshet.query_stamp(), CASE WHEN ticket IS NULL THEN current_setting('synchronous_commit') ELSE 'ticket' END), false);
+  PERFORM set_config('freshet.tried', freshet.query_stamp() || CASE WHEN ticket IS NULL THEN current_setting('synchronous_commit') ELSE 'ticket' END, false);
   RETURN ticket;
 END
 $$;

@@ -316,7 +316,7 @@ func TestTicketsLendNoRights(t *testing.T) {
 	expect(t, s.Primary(), "SELECT string_agg(statement, '; ') FROM freshet.wrong_rights()", "")
 	expect(t, s.Primary(), `SELECT string_agg(proname, ' ') FROM pg_proc WHERE pronamespace = 'freshet'::regnamespace
 		AND prosqlbody IS NULL AND ('search_path=pg_catalog, pg_temp' = ANY (proconfig)) IS NOT TRUE AND proname NOT LIKE '%\_triggers'`, "")
-	for _, call := range []string{"ticket_notes()", "tend_note()", "prepare_tickets()", "store_reach(1)"} {
+	for _, call := range []string{"ticket_notes()", "tend_note()", "prepare_tickets()", "store_reach()"} {
 		expectError(t, s.Primary(), "SET ROLE app; SELECT freshet."+call, "permission denied")
 	}
 }
