@@ -39,6 +39,26 @@ func startShard(t *testing.T, replicas int, acks config.Acks) (*pgshard.Shard, c
 	return shard, spec
 }
 
+// switchOff makes a shard give tokens after the commit, as an upgraded one does.
+func switchOff(t *testing.T, shard *pgshard.Shard) {
+	pgtest.Exec(t, shard.Primary(), "SELECT freshet.switch_tickets(false)")
+}
+
+// withAndWithoutTickets runs a test on two shards.
+func withAndWithoutTickets(t *testing.T, replicas int, acks config.Acks, test func(t *testing.T, shard *pgshard.Shard, tickets bool)) {
+	t.Parallel()
+	for name, tickets := range map[string]bool{"tickets": true, "tokens": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			shard, _ := startShard(t, replicas, acks)
+			if !tickets {
+				switchOff(t, shard)
+			}
+			test(t, shard, tickets)
+		})
+	}
+}
+
 // write is a transaction that has inserted a trip, on a pool of its own.
 type write struct {
 	pgx.Tx
@@ -111,9 +131,9 @@ func (w *write) visible() (visible bool) {
 	return visible
 }
 
-func TestCommit(t *testing.T) {
-	t.Parallel()
-	shard, _ := startShard(t, 1, config.AcksQuorum)
+func TestCommit(t *testing.T) { withAndWithoutTickets(t, 1, config.AcksQuorum, testCommit) }
+
+func testCommit(t *testing.T, shard *pgshard.Shard, tickets bool) {
 	primary := shard.Primary()
 
 	t.Run("takes one round trip and covers the write", func(t *testing.T) {
@@ -128,7 +148,7 @@ func TestCommit(t *testing.T) {
 		}
 		parts, err := token.Parse(nil, []byte(w.session.Token()))
 		check(t, err)
-		if named, _ := token.DecodeKey(nil, parts[0].Key); string(named) != key || parts[0].Position.LSN <= inserted {
+		if named, _ := token.DecodeKey(nil, parts[0].Key); string(named) != key || parts[0].Position.LSN <= inserted || parts[0].IsTicket() != tickets {
 			t.Errorf("the token names %q at %v, and the write is past %v", named, parts[0].Position, inserted)
 		}
 		if !w.visible() || w.pool.Stat().NewConnsCount() != 1 {
@@ -204,15 +224,29 @@ func TestCommit(t *testing.T) {
 		for _, sql := range []string{
 			"SET LOCAL synchronous_commit = off", "SET LOCAL synchronous_commit = local",
 			"SET LOCAL synchronous_commit = remote_write", "SET synchronous_commit = false",
-			`CREATE FUNCTION pg_temp.weaken() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN SET LOCAL synchronous_commit = off; RETURN NULL; END';
-			 CREATE TEMP TABLE late (id int);
-			 CREATE CONSTRAINT TRIGGER weaken AFTER INSERT ON late INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION pg_temp.weaken();
-			 INSERT INTO late VALUES (1)`,
 		} {
 			w := begin(t, primary, sql)
 			if err := w.expect(t.Context(), freshet.ErrUnacknowledged); !w.visible() {
 				t.Errorf("%s: not committed: %v", sql, err)
 			}
+		}
+	})
+
+	t.Run("that a deferred trigger weakens has a token only once it is durable", func(t *testing.T) {
+		if tickets {
+			return // A ticket comes before the trigger, as the manual says.
+		}
+		w := begin(t, primary, `CREATE FUNCTION pg_temp.weaken() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN SET LOCAL synchronous_commit = off; RETURN NULL; END';
+			 CREATE TEMP TABLE late (id int);
+			 CREATE CONSTRAINT TRIGGER weaken AFTER INSERT ON late INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION pg_temp.weaken();
+			 INSERT INTO late VALUES (1)`)
+		inserted := pgtest.Value[string](t, primary, "SELECT pg_current_wal_insert_lsn()::text")
+		check(t, w.expect(t.Context(), nil))
+		const held = "SELECT flush_lsn > $1::pg_lsn AND flush_lsn >= $2::pg_lsn FROM pg_stat_replication"
+		parts, err := token.Parse(nil, []byte(w.session.Token()))
+		check(t, err)
+		if !pgtest.Value[bool](t, primary, held, inserted, parts[0].Place().LSN.String()) {
+			t.Error("the replica lacks the commit")
 		}
 	})
 
@@ -230,7 +264,7 @@ func TestCommit(t *testing.T) {
 
 	for _, function := range []string{"pg_cancel_backend", "pg_terminate_backend"} {
 		t.Run("after "+function+" is not acknowledged, even with warnings hidden", func(t *testing.T) {
-			w := begin(t, primary, "SET client_min_messages = error")
+			w := begin(t, primary, "SET client_min_messages = error", "SET statement_timeout = '2s'") // A token would wait for 10 s.
 			whileWaiting(w, func(pid uint32) { _ = primary.Exec(t.Context(), "SELECT "+function+"($1)", pid) })
 			_ = w.expect(t.Context(), freshet.ErrUnacknowledged)
 		})
@@ -247,7 +281,7 @@ func TestCommit(t *testing.T) {
 			check(t, err)
 			pid := first.Conn().PgConn().PID()
 			go func() {
-				if primary.Await(t.Context(), "the token", "SELECT wait_event IS NOT DISTINCT FROM 'PgSleep' FROM pg_stat_activity WHERE pid = $1", pid) == nil {
+				if primary.Await(t.Context(), "the ticket's commit or the token", "SELECT wait_event IN ('SyncRep', 'PgSleep') IS TRUE FROM pg_stat_activity WHERE pid = $1", pid) == nil {
 					_ = primary.Exec(t.Context(), "SELECT "+function+"($1)", pid)
 				}
 			}()
@@ -294,8 +328,10 @@ func TestACancelledWaitDoesNotHideThatTheShardIsWrong(t *testing.T) {
 }
 
 func TestCommitOnAShardWithoutReplicas(t *testing.T) {
-	t.Parallel()
-	shard, _ := startShard(t, 0, config.AcksPrimary)
+	withAndWithoutTickets(t, 0, config.AcksPrimary, testCommitOnAShardWithoutReplicas)
+}
+
+func testCommitOnAShardWithoutReplicas(t *testing.T, shard *pgshard.Shard, _ bool) {
 	check(t, begin(t, shard.Primary(), "SET LOCAL synchronous_commit = local").expect(t.Context(), nil))
 	_ = begin(t, shard.Primary(), "SET LOCAL synchronous_commit = off").expect(t.Context(), freshet.ErrUnacknowledged)
 
@@ -318,8 +354,10 @@ func TestCommitOnAShardWithoutReplicas(t *testing.T) {
 }
 
 func TestCommitDoesWhatTxCommitDoes(t *testing.T) {
-	t.Parallel()
-	shard, _ := startShard(t, 0, config.AcksPrimary)
+	withAndWithoutTickets(t, 0, config.AcksPrimary, testCommitDoesWhatTxCommitDoes)
+}
+
+func testCommitDoesWhatTxCommitDoes(t *testing.T, shard *pgshard.Shard, _ bool) {
 	primary := shard.Primary()
 	pgtest.Exec(t, primary, "CREATE TABLE ledger (amount int)")
 
@@ -428,9 +466,9 @@ type opaque struct{ pgx.Tx }
 
 func (opaque) LargeObjects() pgx.LargeObjects { return pgx.LargeObjects{} }
 
-func TestCommitSQL(t *testing.T) {
-	t.Parallel()
-	shard, _ := startShard(t, 0, config.AcksPrimary)
+func TestCommitSQL(t *testing.T) { withAndWithoutTickets(t, 0, config.AcksPrimary, testCommitSQL) }
+
+func testCommitSQL(t *testing.T, shard *pgshard.Shard, _ bool) {
 	db, err := sql.Open("pgx", shard.Primary().DSN)
 	check(t, err)
 	defer db.Close()

@@ -188,6 +188,12 @@ var commitWays = []struct {
 	{"function", func(w *costWriter, c rowChange) error {
 		return w.endWith(c, "COMMIT; SELECT freshet.token("+strings.TrimPrefix("'"+strings.Join(c.keys, "', '")+"'", "''")+")")
 	}},
+	{"ticket", func(w *costWriter, c rowChange) error {
+		return pgx.BeginFunc(w.ctx, w.conn, func(tx pgx.Tx) error {
+			_, err := tx.Exec(w.ctx, c.sql+" RETURNING freshet.ticket(VARIADIC $2)", c.row, c.keys)
+			return err
+		})
+	}},
 	{"Write", func(w *costWriter, c rowChange) error {
 		return new(freshet.Session).Write(w.ctx, w.conn, func(tx *freshet.Tx) error {
 			tx.Changed(c.keys...)

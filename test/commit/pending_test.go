@@ -20,6 +20,7 @@ func TestACommitIsNotAcknowledgedByAListOfStandbysThatItDidNotWaitFor(t *testing
 		pgtest.Exec(t, primary, "SELECT pg_reload_conf()")
 		shardtest.AwaitSQL(t, primary, "SELECT sync_state = '"+state+"' FROM pg_stat_replication")
 	}
+	before := habitual(t, primary.DSN, false)
 	list("", "async")
 	pgtest.Exec(t, primary, "CHECKPOINT")
 	checkpointer := pgtest.Value[int](t, primary, "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'")
@@ -27,6 +28,7 @@ func TestACommitIsNotAcknowledgedByAListOfStandbysThatItDidNotWaitFor(t *testing
 	defer func() { check(t, syscall.Kill(checkpointer, syscall.SIGCONT)) }()
 	list(replica.Name, "sync")
 	_ = begin(t, primary).expect(t.Context(), nil)
+	before.expect(outcome{trips: 2}, "")
 
 	// The replica gets all of the transaction but its commit.
 	w := begin(t, primary, "SET statement_timeout = '1s'")

@@ -20,6 +20,7 @@ func TestATokenClaimsARecordOnlyIfThatIsAsDurableAsItsWrite(t *testing.T) {
 		t.Run(driver, func(t *testing.T) {
 			t.Parallel()
 			shard, _ := startShard(t, 1, config.AcksQuorum)
+			switchOff(t, shard)
 			primary := shard.Primary()
 			db, err := sql.Open("pgx", primary.DSN)
 			check(t, err)

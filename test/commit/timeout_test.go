@@ -283,7 +283,8 @@ func TestCommitNeverInvitesARepeatOfWhatCommitted(t *testing.T) {
 	})
 
 	t.Run("whose token fails to serialize", func(t *testing.T) {
-		pgtest.Exec(t, primary, `SET LOCAL freshet.mending = on; DROP FUNCTION freshet.token; CREATE FUNCTION freshet.token(VARIADIC keys text[]) RETURNS text LANGUAGE plpgsql
+		switchOff(t, shard)
+		pgtest.Exec(t, primary, `SET LOCAL freshet.mending = on; DROP FUNCTION freshet.token; CREATE FUNCTION freshet.token(VARIADIC keys text[] DEFAULT '{}') RETURNS text LANGUAGE plpgsql
 			AS 'BEGIN RAISE serialization_failure; END'`)
 		err := begin(t, primary).expect(t.Context(), freshet.ErrNoToken)
 		if failure, ok := errors.AsType[*pgconn.PgError](err); ok {

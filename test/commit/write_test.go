@@ -12,13 +12,14 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/model/token"
 )
 
-func TestWrite(t *testing.T) {
-	t.Parallel()
-	shard, _ := startShard(t, 0, config.AcksPrimary)
+func TestWrite(t *testing.T) { withAndWithoutTickets(t, 0, config.AcksPrimary, testWrite) }
+
+func testWrite(t *testing.T, shard *pgshard.Shard, _ bool) {
 	primary, ctx := shard.Primary(), t.Context()
 	pool, err := pgxpool.New(ctx, primary.DSN)
 	check(t, err)

@@ -62,7 +62,7 @@ func StartWithTrips(t testing.TB, opts pgtest.Options) *Shard {
 func (s *Shard) SetUp(ddl string) {
 	s.t.Helper()
 	s.Exec(ddl)
-	s.Exec(setup.SQLAmong(setup.Peers{Tickets: setup.TicketsOn}, s.Spec, 0, pgshard.TierRole))
+	s.Exec(setup.SQL(s.Spec, 0, pgshard.TierRole))
 	s.Settle()
 }
 

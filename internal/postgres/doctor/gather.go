@@ -18,6 +18,7 @@ import (
 	"github.com/freshet/freshet/internal/postgres/catalog"
 	"github.com/freshet/freshet/internal/postgres/probe"
 	"github.com/freshet/freshet/internal/postgres/settings"
+	"github.com/freshet/freshet/internal/postgres/setup"
 )
 
 // member is what could be learned about one member. Each step is taken only if the one before allows.
@@ -109,8 +110,9 @@ type shardRecord struct {
 	// Overprivileged lists the roles with rights in schema freshet that the set-up would take back.
 	Overprivileged []string `json:"overprivileged"`
 	// Unmanaged lists the owners of cached tables whose rights the set-up's role lacks, and SetUpRole names that.
-	Unmanaged []string `json:"unmanaged"`
-	SetUpRole string   `json:"set_up_role"`
+	Unmanaged []string      `json:"unmanaged"`
+	SetUpRole string        `json:"set_up_role"`
+	Tickets   setup.Tickets `json:"-"`
 	// ForeignCode says why fills of a table are refused, and ends with the fix.
 	ForeignCode string `json:"-"`
 }
@@ -244,6 +246,9 @@ func readRecord(ctx context.Context, target postgres.Target) (*shardRecord, erro
 	}
 	if rights, err := queryJSON[shardRecord](ctx, conn, rightsSQL); err == nil {
 		record.Overprivileged, record.Unmanaged, record.SetUpRole = rights.Overprivileged, rights.Unmanaged, rights.SetUpRole
+	}
+	if record.Format >= setup.Format {
+		record.Tickets = readTickets(ctx, conn)
 	}
 	_, err = postgres.Query(ctx, conn, "SELECT freshet.keep_readable(freshet.cached_relations())")
 	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && strings.Contains(refusal.Where, "freshet.refuse_") {

@@ -118,6 +118,7 @@ func judgeSetUp(n notes, spec config.Spec, shard keyspace.Shard, lead *member, p
 		n.fault(fmt.Sprintf("this database was set up as shard %d", actual), "list the shards in the order of their numbers")
 	}
 	judgeRights(n, record, rerun)
+	judgeTickets(n, record)
 	judgeInterlock(n, spec.Shards[shard], lead, probed, rerun)
 	judgeConfinement(n, spec, lead, rerun)
 	judgeListings(n, lead)

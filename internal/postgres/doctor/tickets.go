@@ -35,3 +35,10 @@ func Tickets(ctx context.Context, spec config.Spec, shard keyspace.Shard, logins
 	}
 	return setup.TicketsUnknown
 }
+
+func judgeTickets(n notes, record *shardRecord) {
+	if record.Tickets == setup.TicketsOff {
+		n.warn("tickets are switched off, so each write with a token takes a second commit, and freshet.ticket fails",
+			"once every node, and every service that may be handed a token, has this release, on the primary: SELECT freshet.switch_tickets(true)")
+	}
+}

@@ -16,10 +16,9 @@ func TestAnAddedShardIsToldOfTicketsOnlyIfNoOtherHasThemOff(t *testing.T) {
 			t.Errorf("got %d, want %d", got, want)
 		}
 	}
-	shards[0].Exec("SELECT freshet.switch_tickets(true)")
-	shards[1].Exec("SELECT freshet.switch_tickets(true)")
 	expectTickets(setup.TicketsOn)
 	shards[1].Exec("SELECT freshet.switch_tickets(false)")
+	expect(t, spec, "warning: shard 1: tickets are switched off")
 	expectTickets(setup.TicketsOff)
 	shards[1].Exec("ALTER EVENT TRIGGER freshet_drop DISABLE; DROP FUNCTION freshet.gives_tickets") // as under format 5
 	expectTickets(setup.TicketsOff)

@@ -145,12 +145,9 @@ type Peers struct {
 	Tickets Tickets
 }
 
-// newStoresGiveTickets waits for the nodes to answer tickets.
-const newStoresGiveTickets = false
-
 // givesTickets reports whether a first set-up switches tickets on. With no word from the others, a shard that is added to a store does not.
 func (p Peers) givesTickets(added bool) bool {
-	return p.Tickets == TicketsOn || (p.Tickets == TicketsUnknown && !added && newStoresGiveTickets)
+	return p.Tickets == TicketsOn || (p.Tickets == TicketsUnknown && !added)
 }
 
 // SQL returns the script for one of spec's shards, to be run on its primary by the tables' owner. The tier will connect as role.

@@ -62,6 +62,7 @@ func TestAFirstSetUpGivesTicketsAsTheOtherShardsDo(t *testing.T) {
 		others setup.Tickets
 		want   string
 	}{
+		{1, setup.TicketsUnknown, "true"},
 		{1, setup.TicketsOff, "false"},
 		{2, setup.TicketsUnknown, "false"},
 		{2, setup.TicketsOn, "true"},

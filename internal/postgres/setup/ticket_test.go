@@ -44,7 +44,7 @@ func startTicketing(t testing.TB, opts pgtest.Options, changes ...func(*config.S
 }
 
 func (s *ticketing) setUp() {
-	s.exec(setup.SQLAmong(amongTickets, s.spec, 0, pgshard.TierRole))
+	s.exec(setup.SQL(s.spec, 0, pgshard.TierRole))
 }
 
 func (s *ticketing) exec(sql string) {
@@ -325,7 +325,7 @@ func TestASetUpWithoutASuperuserGivesTickets(t *testing.T) {
 	t.Parallel()
 	s := &ticketing{Shard: pgtest.Start(t, pgtest.Options{}), t: t}
 	s.exec(tripsSQL + "; CREATE ROLE app LOGIN PASSWORD 'app'; GRANT ALL ON trips TO app; " + withAdmin)
-	s.exec("SET SESSION AUTHORIZATION admin; " + setup.SQLAmong(amongTickets, specOf(1), 0, pgshard.TierRole))
+	s.exec("SET SESSION AUTHORIZATION admin; " + setup.SQL(specOf(1), 0, pgshard.TierRole))
 	kept := s.write()
 	s.crash()
 	s.expectVerdict(ticket.Kept, kept)

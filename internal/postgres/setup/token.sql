@@ -89,7 +89,7 @@ CREATE OR REPLACE FUNCTION freshet.tried() RETURNS text LANGUAGE sql STABLE
 CREATE OR REPLACE FUNCTION freshet.token(VARIADIC keys text[] DEFAULT '{}') RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  -- The Go client has seen for itself how its commit ran and ended. It says so in its query.
+  -- Release 0.5's Go client has seen for itself how its commit ran and ended. It says so in its query.
   observed   boolean := current_query() ^@ 'SELECT freshet.token(VARIADIC $1::pg_catalog.text[]) /* commit observed */';
   tried      text    := freshet.tried();
   -- So much of the log must be durable. A commit that logs nothing waits for no replica, although it may be a retry that has found its write done.
@@ -156,7 +156,7 @@ BEGIN
   END IF;
 
   IF recording THEN
-    IF observed THEN
+    IF observed OR tried IS NOT NULL THEN
       PERFORM freshet.note_reach(true);
     ELSE
       PERFORM freshet.note_reach_at_commit();
