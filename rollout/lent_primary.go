@@ -65,6 +65,7 @@ func (v *vetting) admitPrimary(ctx context.Context, ask Primary, here sight) (le
 	} else if err := p.describe(ctx, ask, &p.before); err != nil {
 		return nil, err
 	}
+	p.before.learnCommits(ctx, ask, v.own...)
 	if err := v.checkPrimary(p.before); err != nil {
 		return nil, err
 	}

@@ -42,20 +42,21 @@ func (v *vetting) horizon() time.Time {
 	return horizon
 }
 
-// learnBound sees to it that the primary has been asked for its position since the read's horizon.
-func (v *vetting) learnBound(ctx context.Context) error {
+// learnBound sees to it that the primary has been asked for its position since the read's horizon, and about the tickets of its earlier runs.
+func (v *vetting) learnBound(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, spare(ctx, bound))
 	defer cancel()
 	p, horizon := v.shard.primary, v.horizon()
-	if _, known := p.runs.askedSince(horizon); known {
-		return nil
+	primary, known := p.runs.askedSince(horizon)
+	if !known {
+		primary, err = p.running.since(ctx, horizon)
 	}
-	_, err := p.running.since(ctx, horizon)
+	primary.learnCommits(ctx, p.ask, v.own...)
 	return err
 }
 
 // admitReplica takes the note of the primary's run, on that run's timeline, as evidence that a replica's positions are in that run's log.
-func (v *vetting) admitReplica(here sight) (lentServer, error) {
+func (v *vetting) admitReplica(ctx context.Context, ask Primary, here sight) (lentServer, error) {
 	primary, known := v.shard.primary.runs.askedSince(v.horizon())
 	if !known || here.log != primary.log() {
 		return nil, errUnrelated
@@ -64,6 +65,9 @@ func (v *vetting) admitReplica(here sight) (lentServer, error) {
 		return nil, err
 	}
 	lacks := func(part token.Part) bool {
+		if part.IsTicket() {
+			return part.Incarnation == here.log.run && part.Mark() > here.replayed
+		}
 		// A reader's part can have another name for the run, as after a dump's restore.
 		mayBeOfRun := part.Incarnation == here.log.run || (part.Seen() && part.Position.Timeline == here.log.timeline && !primary.disowns(part))
 		return mayBeOfRun && part.Asks() > here.replayed
@@ -71,7 +75,24 @@ func (v *vetting) admitReplica(here sight) (lentServer, error) {
 	if here.replayed < primary.flushed || slices.ContainsFunc(v.own, lacks) {
 		return nil, errBehind
 	}
+	if err := v.checkTickets(ctx, ask, primary); err != nil {
+		return nil, err
+	}
 	return &lentReplica{vetting: v, before: here}, nil
+}
+
+// checkTickets fails unless a replica that has the marks of the session's tickets shows their commits. One of an earlier run
+// counts too, since a prepared transaction can commit in a later one.
+func (v *vetting) checkTickets(ctx context.Context, ask Primary, primary run) error {
+	tickets := slices.DeleteFunc(slices.Clone(v.own), func(part token.Part) bool { return !part.IsTicket() || primary.disowns(part) })
+	if len(tickets) == 0 {
+		return nil
+	}
+	said, err := askEndings(ctx, ask, tickets)
+	if err == nil && slices.ContainsFunc(tickets, func(part token.Part) bool { return !said.shows(part) }) {
+		return errBehind
+	}
+	return err
 }
 
 func (r *lentReplica) measure(ctx context.Context, ask Primary) error {

@@ -94,17 +94,28 @@ func (r run) keeps(part token.Part) bool {
 	if len(r.Notes) == 0 && part.Queried() {
 		return r.spans(part) // Otherwise each restart would be a doubt for every session.
 	}
-	i, at := r.lastNote(r.unmarked(part)), part.Place()
-	if i < 0 || i == len(r.Notes)-1 {
+	if i := r.lastNote(r.unmarked(part)); i < 0 || i == len(r.Notes)-1 {
 		return r.has(part)
 	}
-	note, next := r.Notes[i], r.Notes[i+1]
-	if note.Replaced || slices.ContainsFunc(r.Notes[i+1:], origin.Note.FollowsReset) || !note.Upgraded && !r.sameDatabase(part) {
-		return false
+	if part.IsTicket() {
+		return r.keepsTicket(part)
 	}
+	note, next, intact := r.endedRun(part)
 	// Past the record, a crash or a promotion may have been that of a restored copy.
-	stoppedCleanly := !next.Recovered && next.Interlude == 0 && (note.Upgraded || at.Timeline == r.end.Timeline)
-	return r.floor() <= at.LSN && at.LSN <= next.Began && (part.Asks() <= note.Reach || stoppedCleanly && !part.Recorded())
+	stoppedCleanly := !next.Recovered && next.Interlude == 0 && (note.Upgraded || part.Place().Timeline == r.end.Timeline)
+	return intact && (part.Asks() <= note.Reach || (stoppedCleanly && !part.Recorded()))
+}
+
+// endedRun returns the note of a part's run and the next one. Intact says that there are both, that the part lies
+// before the next, and that no dump or reset has replaced what the run wrote there.
+func (r run) endedRun(part token.Part) (note, next origin.Note, intact bool) {
+	i := r.lastNote(r.unmarked(part))
+	if i < 0 || i == len(r.Notes)-1 {
+		return note, next, false
+	}
+	note, next, at := r.Notes[i], r.Notes[i+1], part.Place().LSN
+	replaced := note.Replaced || slices.ContainsFunc(r.Notes[i+1:], origin.Note.FollowsReset) || (!note.Upgraded && !r.sameDatabase(part))
+	return note, next, !replaced && r.floor() <= at && at <= next.Began
 }
 
 // mayTrailReplicas reports whether a replica can still be in use that has an earlier run's log, and rows that this one lacks.

@@ -64,12 +64,19 @@ func (ps *primaries) own(ctx context.Context, held string) []token.Part {
 		if part.Badge != 0 && part.Badge != p.runs.last().badge && !p.running.overdue() {
 			_, _ = p.running.since(ctx, time.Now().Add(-bound)) // Without an answer, the last one stands.
 		}
+		if part.IsTicket() {
+			p.askIfUnended(ctx, part)
+		}
 		return p.runs.last().disowns(part)
 	})
 }
 
 // logged returns a time before which all that a part stands for was logged.
 func (ps *primaries) logged(part token.Part) time.Time {
+	if part.IsTicket() {
+		ended, _ := ps.shards[part.Shard].runs.ended(part)
+		return ended
+	}
 	sighted := ps.sightings.first(token.Append(nil, []token.Part{part}))
 	if known, ok := ps.shards[part.Shard].runs.first(part); ok && known.at.Before(sighted) {
 		return known.at

@@ -26,6 +26,7 @@ type run struct {
 	end         wal.Position
 	flushed     wal.LSN
 	snapshot    string
+	commits     *commits
 	// It was asked no earlier than asked, answered by at, and was a primary by began.
 	asked, at, began time.Time
 	past
@@ -65,6 +66,9 @@ func nextRun(ctx context.Context, ask Primary, shard int, last run) (run, error)
 	if now.sameRun(last) && last.began.Before(now.began) {
 		now.began = last.began
 	}
+	if now.sameRun(last) && last.commits != nil {
+		now.commits = last.commits
+	}
 	now.routes = last.routes
 	if err == nil && (!now.continues(last) || time.Since(now.routes.at) > spread) {
 		now.routes, err = askRoutes(ctx, ask, shard)
@@ -102,7 +106,7 @@ func askAbout(ctx context.Context, ask Primary, want int) (run, error) {
 	now := run{
 		badge: keyspace.Badge(badge), incarnation: token.IncarnationOf(origin.ServerTime(booted)), database: token.Database(database), epoch: keyspace.Epoch(epoch),
 		end: wal.Position{Timeline: wal.Timeline(timeline), LSN: wal.LSN(max(end, flushed))}, flushed: wal.LSN(flushed), snapshot: snapshot,
-		asked: asked, at: time.Now(),
+		asked: asked, at: time.Now(), commits: new(commits),
 	}
 	err := json.Unmarshal([]byte(history), &now.past)
 	now.began = now.at.Add(-max(now.Age, 0))

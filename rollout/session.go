@@ -151,6 +151,7 @@ func (s *session) without(parts []token.Part) []byte {
 
 func among(parts []token.Part, part token.Part) bool {
 	return slices.ContainsFunc(parts, func(p token.Part) bool {
-		return p.Shard == part.Shard && p.Badge == part.Badge && p.Incarnation == part.Incarnation && p.Epoch == part.Epoch && p.Position == part.Position && p.Queried() == part.Queried()
+		return p.Shard == part.Shard && p.Badge == part.Badge && p.Incarnation == part.Incarnation && p.Epoch == part.Epoch && p.Position == part.Position &&
+			p.ID == part.ID && p.Queried() == part.Queried()
 	})
 }

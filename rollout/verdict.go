@@ -39,6 +39,9 @@ func (ps *primaries) standing(ctx context.Context, part token.Part, key string, 
 		return ofStranger(claim)
 	}
 	p := ps.shards[part.Shard]
+	if part.Shard == owner.routes.shard {
+		owner.learnCommits(ctx, p.ask, part)
+	}
 	switch {
 	case part.Shard != owner.routes.shard:
 	case owner.disowns(part):
@@ -55,6 +58,7 @@ func (ps *primaries) standing(ctx context.Context, part token.Part, key string, 
 		if err != nil {
 			return doubted
 		}
+		present.learnCommits(ctx, p.ask, part)
 		known = present.handedOver(part, key, claim)
 	}
 	if known == vouched && ps.leftByMove(ctx, claim.Bucket, part.Shard, part.Epoch, owner) {
@@ -151,6 +155,7 @@ func (s *session) judgeUnplaced(ctx context.Context, key string, parts []token.P
 			return s.witnessByNodes(ctx, key, parts, err)
 		}
 		own, worst := slices.DeleteFunc(own, present.disowns), vouched
+		present.learnCommits(ctx, p.ask, own...)
 		if slices.ContainsFunc(own, func(part token.Part) bool { return !present.keeps(part) }) {
 			worst = doubted
 		}

@@ -132,7 +132,7 @@ func (v *vetting) admit(ctx context.Context, ask Primary) (lentServer, error) {
 		return nil, err
 	}
 	if here.isReplica {
-		return v.admitReplica(here)
+		return v.admitReplica(ctx, ask, here)
 	}
 	return v.admitPrimary(ctx, ask, here)
 }

@@ -86,6 +86,10 @@ function afterRedirect(options, status) {
 function join(parts) {
   const token = [...new Set(parts)].join(",");
   if (token.length <= 2048) return token;
+  return [...joinPositions(parts), ...joinTickets(parts.map(readTicket).filter(Boolean))].join(",");
+}
+
+function joinPositions(parts) {
   const highest = new Map();
   for (const part of parts) {
     const [, log, hex] = /^(f1(?:\.\d+){3})\.([\da-f]+)(?:\.|$)/i.exec(part) ?? [];
@@ -95,11 +99,39 @@ function join(parts) {
     const name = `${log}.${lsn >> 48n}`;
     if (lsn > (highest.get(name)?.lsn ?? -1n)) highest.set(name, { log, lsn });
   }
-  return [...highest.values()].map(({ log, lsn }) => `${log}.${lsn.toString(16)}`).join(",");
+  return [...highest.values()].map(({ log, lsn }) => `${log}.${lsn.toString(16)}`);
+}
+
+// A ticket names transactions, from first to id. Its era is its shard, badge, database, epoch, timeline and run.
+function readTicket(part) {
+  const [, whole, kind, era, mark, id, key = ""] = /^(f2\.([pcm])((?:\.[\da-f]+){6})\.([\da-f]+)\.([\da-f]+))(\..*)?$/.exec(part) ?? [];
+  const [, last, rest] = kind === "p" ? ["", "", key] : (/^(\.[\da-f]+)(\..*|)$/.exec(key) ?? []);
+  if (!whole || last === undefined) return undefined;
+  return { whole: whole + last, era, key: rest, mark: BigInt(`0x${mark}`), id: BigInt(`0x${id}`), first: BigInt(`0x${kind === "m" ? last.slice(1) : id}`) };
+}
+
+// No ticket covers another, since transactions commit in any order. If too many are left without their keys, each era's become one range.
+function joinTickets(tickets) {
+  const keyless = [...new Set(tickets.map(({ whole }) => whole))];
+  if (keyless.join(",").length <= 2048) return keyless;
+  const ranges = new Map();
+  for (const ticket of tickets) {
+    const range = ranges.get(ticket.era) ?? { ...ticket };
+    for (const name of ["mark", "id"]) if (ticket[name] > range[name]) range[name] = ticket[name];
+    if (ticket.first < range.first) range.first = ticket.first;
+    ranges.set(ticket.era, range);
+  }
+  const hex = (...numbers) => numbers.map((n) => n.toString(16)).join(".");
+  return [...ranges.values()].map(({ era, mark, id, first }) => (first < id ? `f2.m${era}.${hex(mark, id, first)}` : `f2.p${era}.${hex(mark, id)}`));
 }
 
 // opened takes the timeline out of another user's part. It then asks for as much, and is never reported lost.
 function opened(part) {
+  const ticket = readTicket(part);
+  if (ticket) {
+    const [shard, badge, , epoch, , run] = ticket.era.slice(1).split(".").map((hex) => BigInt(`0x${hex}`));
+    return `f1.${shard}.${epoch * 100000n}.${2n ** 31n + 2n * run}.${((badge << 48n) | (1n << 47n) | ticket.mark).toString(16)}${ticket.key}`;
+  }
   const [, shard, epoch, log, hex, key] = /^(f1\.\d+)\.(\d+)\.(\d+)\.([\da-f]+)(\..*|)$/i.exec(part) ?? [];
   if (!(log >= 2 ** 31) || epoch.padStart(5, "0").endsWith("00000")) return part;
   return `${shard}.${BigInt(epoch.slice(-14, -5)) * 100000n}.${log - (log % 2)}.${(BigInt(`0x${hex}`) | (1n << 47n)).toString(16)}${key}`;
