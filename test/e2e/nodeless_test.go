@@ -73,9 +73,10 @@ func (a nodeless) gets(s *shard, want string, tokens ...string) (held string) {
 	return held
 }
 
-// sessions returns the tokens of one that writes a version, and of one that sees it.
+// sessions returns the tokens of two that write a version, with a token and with a ticket, and of one that sees it.
 func (a nodeless) sessions(s *shard, rev int) []string {
-	return []string{a.write(s, rev), a.gets(s, fmt.Sprint(rev), "")}
+	const again = "UPDATE trips SET rev = rev WHERE id = 1 RETURNING freshet.ticket('trips:1')"
+	return []string{a.write(s, rev), pgtest.Value[string](a.T, s.Primary(), again), a.gets(s, fmt.Sprint(rev), "")}
 }
 
 func TestWithNoNodeARestartIsToldFromARestore(t *testing.T) {

@@ -13,6 +13,7 @@ func TestAPrimaryThatDiesBehindPgBouncerBeforeTheTokenGivesNoSuccess(t *testing.
 	program := optional(t, "pgbouncer")
 	c := prepare(t, quorum)
 	s := c.shards[0]
+	s.exec("SELECT freshet.switch_tickets(false)")
 	url := c.startPooler(program, s)(s.Primary().Name + "_app")
 	c.start(1)
 	c.awaitFresh()
@@ -27,7 +28,7 @@ func TestAPrimaryThatDiesBehindPgBouncerBeforeTheTokenGivesNoSuccess(t *testing.
 			return err
 		})
 	}()
-	s.await(s.Primary(), "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query LIKE '%commit observed%'")
+	s.await(s.Primary(), "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query LIKE '%freshet.token%'")
 	s.Primary().Kill()
 	err := <-ended
 	unsure := errors.Is(err, freshet.ErrCommitUnknown) || errors.Is(err, freshet.ErrUnacknowledged)

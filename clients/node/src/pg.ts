@@ -1,15 +1,22 @@
 // Gives sessions the tokens of their writes through node-postgres.
 //
 // The application's statements are passed on as they are, and each gets its own result or error, whatever becomes of the token.
-// A token is asked for only on a connection that has no transaction and nothing queued, where a failure can harm nothing.
-// A session that cannot have one gets the strict part.
+// A ticket is asked for just before an explicit COMMIT, in a savepoint, where a failure cannot undo the write.
+// Otherwise a token is asked for after the commit, and only on a connection that has no transaction and nothing queued.
+// A session that can have neither gets the strict part.
 
 import type { EventEmitter } from "node:events";
 import { deliverToWriter, isFromPrisma, unwatched } from "./prisma.js";
 import { current, inSession } from "./session.js";
-import { mayBegin, mayCommit, mayWrite } from "./statements.js";
+import { isPlainCommit, mayBegin, mayCommit, mayWrite } from "./statements.js";
 import type { Tokens } from "./tokens.js";
 
+/** A transaction that has not written gets none, since its commit would then wait for replicas. */
+const TICKET = "SAVEPOINT freshet_commit; SELECT CASE WHEN pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL THEN freshet.try_ticket() END";
+const RETREAT = "ROLLBACK TO freshet_commit";
+const IN_FAILED_TRANSACTION = "25P02";
+/** A connection that has had so many commits in a row with no ticket asks only at every so many, which saves the others a round trip. */
+const PATIENCE = 16;
 const TOKEN = "SELECT freshet.token()";
 /** Under synchronous_commit = off, this waits until the commit is durable. No read would show it sooner. */
 const DURABLE_TOKEN = `SET LOCAL synchronous_commit = on; ${TOKEN}`;
@@ -27,7 +34,7 @@ export interface WrapOptions {
 
 interface Result {
   command: string | null;
-  rows: string[][];
+  rows: (string | null)[][];
 }
 type Callback = (error: Error | null | undefined, result?: Result | Result[]) => void;
 
@@ -105,10 +112,17 @@ interface Statement {
   readonly config: Config;
   readonly session: Tokens | undefined;
   ended: boolean;
+  /** That of the transaction which it commits. */
+  ticket?: string | undefined;
 }
 
 /** Undefined stands for code that has no session. */
 type Writers = Set<Tokens | undefined>;
+
+/** Who gets the token of a statement that commits. Prisma may have run the transaction's earlier statements in a stranger's context. */
+function recipients({ config, session }: Statement, writers: Writers): Tokens[] {
+  return (isFromPrisma(config) ? [session] : [...writers]).filter((tokens) => tokens !== undefined);
+}
 
 class Connection {
   private readonly send: Client["query"];
@@ -122,6 +136,11 @@ class Connection {
   private asking = false;
   private pooled: boolean | undefined;
   private tokenQuery = TOKEN;
+  private commitsWithNoTicket = 0;
+  /** While a COMMIT waits for its ticket, these send it and the statements behind it. */
+  private held: (() => void)[] | undefined;
+  /** The statement whose ticket will do, if it commits with no warning that its wait for a replica was cancelled. */
+  private ticketed: Statement | undefined;
   /** Ends the wait for a token, if there is one. */
   private giveUp: ((reason: Error) => void) | undefined;
 
@@ -139,6 +158,9 @@ class Connection {
     };
     // All that the server's messages lead to would otherwise belong to the session that happened to open the connection.
     client.connection.emit = (event: string | symbol, ...args: unknown[]) => current.run(undefined, receive, event, ...args);
+    client.connection.on("notice", ({ file }: { file?: string }) => {
+      if (file === "syncrep.c") this.ticketed = undefined;
+    });
     client.connection.prependListener("readyForQuery", ({ status }: { status: string }) => {
       this.inTransaction = status !== "I";
       if (!this.inTransaction) [this.lastWriters, this.writers] = [this.writers, new Set()];
@@ -164,17 +186,52 @@ class Connection {
     return promised((done) => this.run(config, values, done));
   }
 
-  /** Every statement but a Submittable goes to the driver here, so this is the place to send anything ahead of an explicit COMMIT. */
+  /** Every statement but a Submittable goes to the driver here. */
   private run(config: Config, values: unknown, done: Callback): void {
     const statement: Statement = { config, session: current.getStore(), ended: false };
-    this.send(config, values, ((error, result) => {
+    let undone: Error | undefined;
+    const ended: Callback = (failure, result) => {
+      const error = failure ?? undone;
       const writers = this.end(statement, error ? undefined : [result ?? []].flat());
-      const deliver = () => done(error, result);
+      const deliver = () => (undone ? done(error) : done(failure, result));
       if (!writers) deliver();
       else if (error || writers.length === 0) this.finish(statement, writers, undefined, deliver);
+      else if (this.ticketed === statement) this.finish(statement, writers, statement.ticket, deliver);
       else this.awaitToken((token) => this.finish(statement, writers, token, deliver));
-    }) satisfies Callback);
+    };
+    const wantsTicket = this.wantsTicket(statement);
+    if (wantsTicket) this.held = [];
+    this.inTurn(() => this.send(config, values, ended));
     this.running++;
+    if (!wantsTicket) return;
+    this.takeTicket((outcome) => {
+      if (outcome instanceof Error) undone = outcome; // The COMMIT will roll back, and would not say so.
+      else if (outcome) [statement.ticket, this.ticketed, this.commitsWithNoTicket] = [outcome, statement, 0];
+      const held = this.held ?? [];
+      this.held = undefined;
+      for (const send of held) send();
+    });
+  }
+
+  private inTurn(send: () => void): void {
+    if (this.held) this.held.push(send);
+    else send();
+  }
+
+  private wantsTicket(statement: Statement): boolean {
+    const isNextToRun = this.inTransaction && this.running === 0;
+    if (!isNextToRun || !isPlainCommit(statement.config.text) || this.writers.size === 0) return false;
+    if (recipients(statement, this.writers).length === 0) return false;
+    const misses = this.commitsWithNoTicket++;
+    return misses < PATIENCE || misses % PATIENCE === 0;
+  }
+
+  /** Calls back with a ticket, or with none. An error says that the attempt has spoiled the transaction, as when the connection is lost. */
+  private takeTicket(done: (outcome: string | undefined | Error) => void): void {
+    this.sendOwn(TICKET, (error, ticket) => {
+      if (!error || ("code" in error && error.code === IN_FAILED_TRANSACTION)) done(ticket);
+      else this.sendOwn(RETREAT, (failure) => done(failure ? error : undefined));
+    });
   }
 
   /** A Submittable tells of its own end, which cannot wait for a token. */
@@ -188,9 +245,9 @@ class Connection {
         return handle(...args);
       };
     }
-    const result = this.send(query, values, callback);
+    this.inTurn(() => this.send(query, values, callback));
     this.running++;
-    return result;
+    return query;
   }
 
   /** Notes the end of a statement, which has no results if it failed. If it may have committed a write, this returns the sessions that wrote. */
@@ -210,15 +267,14 @@ class Connection {
     const rolledBack = results?.length === 1 && results[0]?.command === "ROLLBACK";
     const saysCommit = results?.length ? results.some(({ command }) => command === "COMMIT") : mayCommit(config.text);
     if (writers.size === 0 || rolledBack || (this.inTransaction && !saysCommit)) return undefined;
-    // Prisma may have run a transaction's earlier statements in a stranger's context.
-    return (isFromPrisma(config) ? [session] : [...writers]).filter((tokens) => tokens !== undefined);
+    return recipients(statement, writers);
   }
 
-  private finish({ config, session }: Statement, writers: Tokens[], token: string | undefined, deliver: () => void): void {
+  private finish({ config, session, ticket }: Statement, writers: Tokens[], token: string | undefined, deliver: () => void): void {
     const give = (tokens: Tokens) => {
       if (token !== undefined) tokens.add(token);
       // A pooler may have sent the token's query to another server than the one that committed.
-      if (token === undefined || this.pooled) tokens.addStrictPart();
+      if (token === undefined || (this.pooled && token !== ticket)) tokens.addStrictPart();
     };
     if (isFromPrisma(config)) return deliverToWriter(deliver, session, give, this.options.grown);
     for (const tokens of writers) {
@@ -262,17 +318,24 @@ class Connection {
     });
   }
 
-  /** Runs a query of our own, which has one value. */
+  /** Runs a query of our own after a commit, which has one value. */
   private ask(text: string, done: (outcome: string | Error) => void): void {
     if (this.inTransaction || this.running > 0) return done(new Error("the connection has gone on to other statements"));
-    let ended = false; // The driver can call back twice, as after its own timeout.
     this.asking = true;
+    this.sendOwn(text, (error, value) => {
+      this.asking = false;
+      done(error ?? value ?? new Error(`${text} gave no value`));
+    });
+  }
+
+  private sendOwn(text: string, done: (error: Error | undefined, value: string | undefined) => void): void {
+    let ended = false; // The driver can call back twice, as after its own timeout.
     this.running++;
     this.send({ text, rowMode: "array", types: asText }, undefined, ((error, result) => {
       if (ended) return;
-      [ended, this.asking] = [true, false];
+      ended = true;
       this.running--;
-      done(error ?? [result ?? []].flat().at(-1)?.rows[0]?.[0] ?? new Error(`${text} gave no value`));
+      done(error ?? undefined, [result ?? []].flat().at(-1)?.rows[0]?.[0] ?? undefined);
     }) satisfies Callback);
   }
 }

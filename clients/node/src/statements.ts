@@ -25,3 +25,5 @@ export function mayWrite(sql: string | undefined): boolean {
 
 export const mayCommit = (sql: string | undefined): boolean => sql === undefined || /\b(?:commit|end)\b/i.test(sql);
 export const mayBegin = (sql: string | undefined): boolean => sql === undefined || /\b(?:begin|start)\b/i.test(sql);
+/** Whether a text commits a transaction block, and does nothing else. */
+export const isPlainCommit = (sql: string | undefined): boolean => /^\s*(?:commit|end)(?:\s+(?:work|transaction))?[\s;]*$/i.test(sql ?? "");

@@ -21,7 +21,7 @@ export const isWellFormed = (token: string): boolean => partsOf(token).every((pa
 export const isNote = (part: string): boolean => part.startsWith("f1.65534.");
 
 /** Returns a part that asks for at least as much, and names no key of the user's. */
-export const withoutKey = (part: string): string => (isNote(part) ? part : part.replace(/^(f1(?:\.[^.]+){4})\..*/, "$1"));
+export const withoutKey = (part: string): string => (isNote(part) ? part : part.replace(/^(f1(?:\.[^.]+){4}|f2\.p(?:\.[^.]+){8}|f2\.[cm](?:\.[^.]+){9})\..*/, "$1"));
 
 export const isStrictPart = (part: string): boolean => part.startsWith(STRICT_PREFIX);
 

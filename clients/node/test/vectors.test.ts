@@ -5,7 +5,7 @@ import { digest, mayBeShared } from "../src/http.js";
 import { key } from "../src/index.js";
 import { byteaColumns, parseRow } from "../src/rows.js";
 import { mayWrite } from "../src/statements.js";
-import { type Sent, strictPart, Tokens } from "../src/tokens.js";
+import { isNote, isWellFormed, type Sent, strictPart, Tokens, withoutKey } from "../src/tokens.js";
 import { type Answer, type Get, Inbox, Outbox, parseAnswer, slotOf } from "../src/wire.js";
 import { path } from "./sandbox.js";
 
@@ -27,6 +27,15 @@ test("slots, digests, strict parts, responses and statements are as in the other
   for (const v of vectors.strict_parts) assert.equal(strictPart(v.held.split(","), BigInt(v.unix_ms) * 125_000n), v.part);
   for (const v of vectors.responses) assert.equal(mayBeShared(v.method, Object.fromEntries(new Headers(v.headers))), v.shared, JSON.stringify(v));
   for (const v of vectors.statements) assert.equal(mayWrite(v.sql), v.may_write, v.sql);
+});
+
+test("every kind of part passes for one, and loses only its key", () => {
+  const file = path("../../../internal/model/token/testdata/vectors.json");
+  const { valid } = JSON.parse(readFileSync(file, "utf8")) as { valid: { text: string; key: string }[] };
+  for (const { text, key } of valid) {
+    assert.ok(isWellFormed(text), text);
+    assert.equal(withoutKey(text), key && !isNote(text) ? text.slice(0, text.lastIndexOf(".")) : text);
+  }
 });
 
 test("gets are written as nodes read them, however many share a write", () => {

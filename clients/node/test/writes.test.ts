@@ -25,7 +25,9 @@ before(async () => {
 after(() => box.close());
 
 const STRICT = /^f1\.65535\.[^,]*$/;
-const REAL = /^f1\.0\.[^,]*$/;
+const TOKEN = /^f1\.0\.[^,]*$/;
+const TICKET = /^f2\.p\.0\.[^,]*$/;
+const REAL = /^(f1|f2\.p)\.0\.[^,]*$/;
 const outside = AsyncLocalStorage.snapshot();
 let lastId = 0;
 
@@ -65,13 +67,62 @@ const withTokens: Record<string, (id: number) => Promise<unknown>> = {
   "a function": (id) => pool.query("SELECT put($1, 'new')", [id]),
   "a WITH": (id) => pool.query(`WITH t AS (${update(id)} RETURNING id) SELECT * FROM t`),
   "a script": (id) => pool.query(`BEGIN; ${update(id)}; COMMIT; SELECT 1`),
-  "a transaction": (id) => onClient("BEGIN", update(id), "SAVEPOINT a", "ROLLBACK TO a", "END"),
+  "a transaction that is too weak for a ticket": (id) => onClient("BEGIN", "SET LOCAL synchronous_commit = off", update(id), "COMMIT"),
+  "a transaction whose role may not take tickets": async (id) => {
+    await plain.query("CREATE ROLE ticketless; GRANT ALL ON trips TO ticketless; REVOKE EXECUTE ON FUNCTION freshet.try_ticket FROM PUBLIC");
+    await onClient("BEGIN", "SET LOCAL ROLE ticketless", update(id), "COMMIT");
+  },
+  "a transaction whose ticket times out": async (id) => {
+    const obstacle = await plain.connect();
+    await obstacle.query("BEGIN; ALTER SEQUENCE freshet.ticketed CACHE 1");
+    await onClient("BEGIN", update(id), "SET LOCAL statement_timeout = '1s'", "COMMIT");
+    await obstacle.query("ROLLBACK");
+    obstacle.release();
+  },
+  "a transaction while tickets are off": async (id) => {
+    await plain.query("SELECT freshet.switch_tickets(false)");
+    await onClient("BEGIN", update(id), "COMMIT");
+    await plain.query("SELECT freshet.switch_tickets(true)");
+  },
   "synchronous_commit = off": (id) => cache.wrap(box.pool({ options: "-c synchronous_commit=off" })).query(update(id)),
   "Prisma's update": (id) => prisma.trip.update(viaPrisma(id)),
+};
+for (const [name, write] of Object.entries(withTokens)) test(`a session sees its write through ${name}`, () => seesItsWrite(TOKEN, write));
+
+const withTickets: Record<string, (id: number) => Promise<unknown>> = {
+  "a transaction": (id) => onClient("BEGIN", update(id), "SAVEPOINT a", "ROLLBACK TO a", "END"),
   "Prisma's batch": (id) => prisma.$transaction([prisma.trip.update(viaPrisma(id)), prisma.trip.count()]),
   "Prisma's interactive transaction": (id) => prisma.$transaction((tx) => tx.trip.update(viaPrisma(id))),
+  "a COMMIT that has statements queued behind it": async (id) => {
+    const client = await pool.connect();
+    for (const sql of ["BEGIN", update(id)]) await client.query(sql);
+    const results = await Promise.all(["COMMIT", "BEGIN", "SELECT 1", "ROLLBACK"].map((sql) => client.query(sql)));
+    assert.deepEqual(results.map(({ command }) => command), ["COMMIT", "BEGIN", "SELECT", "ROLLBACK"]);
+    client.release();
+  },
 };
-for (const [name, write] of Object.entries(withTokens)) test(`a session sees its write through ${name}`, () => seesItsWrite(REAL, write));
+for (const [name, write] of Object.entries(withTickets)) test(`a session has a ticket after ${name}`, () => seesItsWrite(TICKET, write));
+
+test("a commit whose wait for a replica is cancelled gets no ticket", async () => {
+  const reasons: Error[] = [];
+  const hasty = await box.connect({ timeoutMs: 100, onNoToken: (reason) => reasons.push(reason) });
+  const client = await hasty.wrap(box.pool()).connect();
+  const senders = (await plain.query<{ pid: number }>("SELECT pid FROM pg_stat_replication WHERE sync_state <> 'async'")).rows;
+  await hasty.session(async (session) => {
+    for (const sql of ["BEGIN", "SET LOCAL client_min_messages = error", "INSERT INTO uncached DEFAULT VALUES", "SELECT freshet.prepare_watch()"]) await client.query(sql);
+    for (const { pid } of senders) process.kill(pid, "SIGSTOP");
+    try {
+      const committed = client.query("COMMIT");
+      await eventually("the commit waits", async () => (await plain.query("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")).rowCount === 1);
+      assert.equal((await committed).command, "COMMIT");
+    } finally {
+      for (const { pid } of senders) process.kill(pid, "SIGCONT");
+    }
+    assert.match(session.token, STRICT);
+  });
+  client.release();
+  await eventually("the application is told", () => reasons.length === 1);
+});
 
 const withoutTokens: Record<string, (id: number) => Promise<unknown>> = {
   "a procedure that commits and then fails": (id) => assert.rejects(pool.query(`CALL put_and_fail(${id}, 'new')`), /too late/),
@@ -126,6 +177,11 @@ test("a session has a token and reads strictly behind PgBouncer in transaction m
   const both = /^f1\.0\.[^,]*,f1\.65535\.[^,]*$/;
   await seesItsWrite(both, (id) => pooled.query(`SET synchronous_commit = off; ${update(id)}`));
   await seesItsWrite(both, (id) => pooled.query(`RESET synchronous_commit; ${update(id)}`));
+  await seesItsWrite(TICKET, async (id) => {
+    const client = await pooled.connect();
+    for (const sql of ["BEGIN", update(id), "COMMIT"]) await client.query(sql);
+    client.release();
+  });
 });
 
 test("statements give the same results and errors as without the wrapper", async () => {
@@ -133,6 +189,7 @@ test("statements give the same results and errors as without the wrapper", async
     "TRUNCATE uncached RESTART IDENTITY", "VACUUM uncached", "UPDATE trips SET status = '' WHERE id = -1", "", "COMMIT",
     "INSERT INTO uncached (code) VALUES (1) RETURNING *", "SELECT lastval()", "SHOW synchronous_commit",
     "BEGIN", "INSERT INTO uncached (code) VALUES (1)", "COMMIT", "BEGIN", "SELECT 1 / 0", "COMMIT",
+    "BEGIN", "INSERT INTO uncached (code) VALUES (2)", "COMMIT", "SELECT lastval()", "BEGIN", "DELETE FROM uncached", "SELECT 1 / 0", "COMMIT",
     "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY", "SELECT count(*) FROM uncached", "COMMIT",
     "CREATE INDEX CONCURRENTLY sample ON uncached (code)", "DROP INDEX sample; SELECT 2", "SET synchronous_commit = off", "DELETE FROM uncached",
     "SHOW synchronous_commit", "SET default_transaction_read_only = on", "SELECT version() = ''", "DISCARD ALL", "nonsense",
@@ -243,7 +300,7 @@ test("a session whose statement failed in the driver gets no token of the connec
 });
 
 test("a session sees a write whose script began a transaction and then failed", () =>
-  seesItsWrite(/f1\.0\./, async (id) => {
+  seesItsWrite(/f2\.p\.0\./, async (id) => {
     const client = await pool.connect();
     await assert.rejects(client.query(`BEGIN; ${update(id)}; SAVEPOINT a; SELECT 1 / 0`));
     await client.query("ROLLBACK TO a");

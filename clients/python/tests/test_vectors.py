@@ -29,6 +29,13 @@ def test_digest(case: Any) -> None:
     assert _http.digest(case["token"]) == case["digest"]
 
 
+@pytest.mark.parametrize("case", json.loads((ROOT / "internal/model/token/testdata/vectors.json").read_text())["valid"])
+def test_a_part_passes_for_one_and_loses_only_its_key(case: Any) -> None:
+    text = case["text"]
+    assert _tokens.is_well_formed(text)
+    assert _tokens.without_key(text) == (text.rpartition(".")[0] if case["key"] and not _tokens.is_note(text) else text)
+
+
 @each("gets")
 def test_get(case: Any) -> None:
     key, token = case["key"].encode(), case["token"].encode()

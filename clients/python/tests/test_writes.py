@@ -2,8 +2,10 @@ import asyncio
 import gc
 import os
 import shutil
+import signal
 import weakref
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from typing import Any
 
@@ -130,6 +132,9 @@ def test_a_session_sees_its_write(box: Sandbox, cache: freshet.Cache, trip: int,
         db.commit()
         assert db.info.transaction_status.name == "IDLE"
         assert kinds(session.token) == gives
+        commits_by_itself = autocommit and way not in ("around_savepoints", "with_a_commit_in_sql")
+        if gives == {"token"} and way != "without_synchronous_commit":
+            assert session.token.startswith("f1." if commits_by_itself else "f2.")
         assert status_of(cache, trip) == "new"
 
 
@@ -139,6 +144,48 @@ def test_a_session_sees_its_write_within_a_pipeline(box: Sandbox, cache: freshet
         db.execute(PUT, [trip, "new"])
         end(db, pipeline)
         assert status_of(cache, trip) == "new"
+
+
+@pytest.mark.parametrize(
+    ("obstacle", "removal"),
+    [
+        ("SELECT freshet.switch_tickets(false)", "SELECT freshet.switch_tickets(true)"),
+        ("BEGIN; ALTER SEQUENCE freshet.ticketed CACHE 1", "ROLLBACK"),
+    ],
+)
+def test_a_failed_ticket_undoes_no_write(
+    box: Sandbox, cache: freshet.Cache, trip: int, obstacle: str, removal: str
+) -> None:
+    db, other = cache.wrap(box.db(autocommit=False)), box.db()
+    other.execute(obstacle)
+    with cache.session() as session:
+        try:
+            db.execute(PUT, [trip, "new"])
+            db.execute("SET LOCAL statement_timeout = '1s'")
+            db.commit()
+        finally:
+            other.execute(removal)
+        assert session.token.startswith("f1.0.")
+        assert status_of(cache, trip) == "new"
+
+
+def test_a_commit_whose_wait_for_a_replica_is_cancelled_gets_no_ticket(box: Sandbox) -> None:
+    hasty, other = box.connect(timeout=0.2, wait=False), box.db()
+    db = hasty.wrap(box.db(autocommit=False))
+    senders = other.execute("SELECT pid FROM pg_stat_replication WHERE sync_state <> 'async'").fetchall()
+    cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+    with hasty.session() as session, ThreadPoolExecutor() as threads:
+        db.execute("SET LOCAL client_min_messages = error; INSERT INTO uncached DEFAULT VALUES")
+        db.execute("SELECT freshet.prepare_watch()")
+        try:
+            for (pid,) in senders:
+                os.kill(pid, signal.SIGSTOP)
+            threads.submit(eventually, "the commit waits", lambda: other.execute(cancel).fetchone())
+            db.commit()
+        finally:
+            for (pid,) in senders:
+                os.kill(pid, signal.SIGCONT)
+    assert kinds(session.token) == {"strict"}
 
 
 def test_a_procedure_that_commits_and_fails_is_seen(box: Sandbox, cache: freshet.Cache, trip: int) -> None:
@@ -252,7 +299,7 @@ PGBOUNCER = shutil.which("pgbouncer", path=os.environ["PATH"] + ":/usr/sbin")
 
 
 @pytest.mark.skipif(not PGBOUNCER and not os.environ.get("CI"), reason="pgbouncer is not installed")
-def test_behind_pgbouncer_a_session_has_a_token_and_is_strict(box: Sandbox, cache: freshet.Cache, trip: int) -> None:
+def test_behind_pgbouncer_only_a_ticket_spares_strict_reads(box: Sandbox, cache: freshet.Cache, trip: int) -> None:
     server = psycopg.conninfo.conninfo_to_dict(box.dsn())
     target = " ".join(f"{name}={server[name]}" for name in ["host", "port", "user", "password"] if name in server)
     settings = f"pool_mode = transaction\nauth_type = any\nunix_socket_dir = {box.dir}"
@@ -271,6 +318,11 @@ def test_behind_pgbouncer_a_session_has_a_token_and_is_strict(box: Sandbox, cach
             db.execute(PUT, [trip, "new"])
         assert kinds(session.token) == {"token", "strict"}
         assert status_of(cache, trip) == "new"
+    with cache.session() as session:
+        with cache.wrap(eventually("PgBouncer answers", pooled)) as db:
+            db.execute(PUT, [trip, "newer"])
+        assert kinds(session.token) == {"token"}
+        assert status_of(cache, trip) == "newer"
 
 
 def test_a_pool_is_wrapped(box: Sandbox, cache: freshet.Cache, trip: int) -> None:

@@ -160,15 +160,15 @@ BEGIN
 END
 $$;
 
--- For a client of ours that does not know whether it will get a ticket, and so ends its query with COMMIT and freshet.token.
--- It returns NULL in place of an error. It leaves word for freshet.token, which then gives nothing, or judges the commit's own synchronous_commit.
+-- For a client of ours that does not know whether it will get a ticket, and otherwise calls freshet.token after the commit.
+-- It returns NULL in place of an error. It leaves word for such a call in the same query, which then gives nothing, or judges the commit's own synchronous_commit.
 CREATE OR REPLACE FUNCTION freshet.try_ticket(VARIADIC keys text[] DEFAULT '{}') RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   ticket text;
 BEGIN
-  -- A refusal would undo what freshet.prepare_watch learns, which may take it several calls.
-  IF freshet.gives_tickets() AND NOT current_setting('transaction_read_only')::boolean AND freshet.prepare_watch() THEN
+  -- A write to tables that are not cached must not wait for an admission. A refusal would undo what freshet.prepare_watch learns, which may take it several calls.
+  IF freshet.gives_tickets() AND freshet.may_note_reach() AND freshet.prepare_watch() THEN
     BEGIN
       ticket := freshet.ticket(VARIADIC keys);
     EXCEPTION WHEN OTHERS THEN

@@ -2,8 +2,9 @@
 
 Everything that psycopg does on a connection is a generator which it hands to the connection's wait method, blocking
 or not. The wrapper replaces only that method, and runs each such operation as it is, so each has its own result or
-error, whatever becomes of the token. A token is asked for only on an idle connection, through libpq, where no cursor
-and no transaction can notice. A session that cannot have one gets the strict part.
+error, whatever becomes of the token. A ticket is asked for just before an explicit COMMIT, in a savepoint, where a
+failure cannot undo the write. Otherwise a token is asked for after the commit, on an idle connection. Both go through
+libpq, where no cursor can notice. A session that can have neither gets the strict part.
 
 Operations are told apart by psycopg's private names. One that is not recognized counts as a write that may commit,
 so a release that renames them costs tokens and strict reads, but no promise.
@@ -25,12 +26,19 @@ import psycopg
 from psycopg import generators, sql, waiting
 from psycopg.abc import PQGen
 from psycopg.pq import ExecStatus, TransactionStatus
+from psycopg.pq.abc import PGresult
 
-from ._statements import may_commit, may_write
+from ._statements import is_plain_commit, may_commit, may_write
 from ._tokens import Tokens, current
 
 _log = logging.getLogger("freshet")
 
+_TICKET = b"SAVEPOINT freshet_commit; "
+_TICKET += b"SELECT CASE WHEN pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL THEN freshet.try_ticket() END"
+"""A transaction that has not written gets none, since its commit would then wait for replicas."""
+_RETREAT = b"ROLLBACK TO freshet_commit"
+_PATIENCE = 16
+"""A connection that has had so many commits in a row with no ticket asks only at every so many, to save round trips."""
 _TOKEN = b"SELECT freshet.token()"
 _DURABLE_TOKEN = b"SET LOCAL synchronous_commit = on; " + _TOKEN
 """Under synchronous_commit = off, this waits until the commit is durable. No read would show it sooner."""
@@ -61,6 +69,8 @@ class _Operation(NamedTuple):
     writes: bool = False
     commits: bool = False
     """It may commit a transaction block."""
+    only_commits: bool = False
+    """It commits a transaction block, and does nothing else."""
     rolls_back: bool = False
     ends_pipeline: weakref.ref[Any] | None = None
     """The pipeline whose outermost block it leaves."""
@@ -109,7 +119,7 @@ def _wrap_connection(connection: _Connection, terms: Terms) -> None:
             return None
         if watch.abandoned:
             inner(this, watch.drain())
-        watch.begin(gen)
+        gen = watch.begin(gen)
         try:
             result = inner(this, gen, *args, **kwargs)
             if watch.succeeded():
@@ -125,7 +135,7 @@ def _wrap_connection(connection: _Connection, terms: Terms) -> None:
             return None
         if watch.abandoned:
             await inner(this, watch.drain())
-        watch.begin(gen)
+        gen = watch.begin(gen)
         try:
             result = await inner(this, gen, *args, **kwargs)
             if watch.succeeded():
@@ -150,7 +160,8 @@ def _describe(gen: PQGen[object], connection: _Connection) -> _Operation:
     if name in _PLUMBING or name in _SETTERS:
         return _Operation()
     if name in _ENDINGS:
-        return _Operation(commits=name == "_commit_gen", rolls_back=name == "_rollback_gen")
+        commits = name == "_commit_gen"
+        return _Operation(commits=commits, only_commits=commits, rolls_back=not commits)
     arguments = inspect.getgeneratorlocals(gen) if inspect.isgenerator(gen) else {}
     owner = arguments.get("self")
     if name == "_exit_gen" and isinstance(owner, psycopg.Pipeline | psycopg.AsyncPipeline):
@@ -158,7 +169,8 @@ def _describe(gen: PQGen[object], connection: _Connection) -> _Operation:
         return _Operation(ends_pipeline=weakref.ref(owner) if is_outermost else None)
     if name == "_exit_gen" and isinstance(owner, psycopg.Transaction | psycopg.AsyncTransaction):
         rolls_back = bool(arguments.get("exc_val")) or owner.force_rollback
-        return _Operation(commits=not rolls_back and getattr(owner, "_outer_transaction", True), rolls_back=rolls_back)
+        commits = not rolls_back and getattr(owner, "_outer_transaction", True)
+        return _Operation(commits=commits, only_commits=commits, rolls_back=rolls_back)
     text = _text(arguments.get("query", arguments.get("statement")), connection) if name in _STATEMENTS else None
     if text is None:
         return _Operation(writes=True, commits=True)
@@ -167,7 +179,13 @@ def _describe(gen: PQGen[object], connection: _Connection) -> _Operation:
 
 def _statement(text: str) -> _Operation:
     rolls_back = text.strip("; \n").lower() == "rollback"
-    return _Operation(is_statement=True, writes=may_write(text), commits=may_commit(text), rolls_back=rolls_back)
+    return _Operation(
+        is_statement=True,
+        writes=may_write(text),
+        commits=may_commit(text),
+        only_commits=is_plain_commit(text),
+        rolls_back=rolls_back,
+    )
 
 
 _remembered_statement = lru_cache(512)(_statement)
@@ -198,6 +216,9 @@ class _Watch:
         """The pipeline has been given a COMMIT, whose result may come with any later operation."""
         self._pooled: bool | None = None
         self._token_query = _TOKEN
+        self._ticket: str | None = None
+        """That of the transaction which the operation commits."""
+        self._commits_with_no_ticket = 0
         self._wait_was_cancelled = False
         self.abandoned = False
         """A query of ours has not ended: it is late, or the connection broke during it."""
@@ -217,16 +238,43 @@ class _Watch:
             yield from generators.execute(self._pgconn)
         self.abandoned = False
 
-    def begin(self, gen: PQGen[object]) -> None:
-        """Notes an operation that is about to run. Anything to be sent ahead of an explicit COMMIT belongs here."""
+    def begin(self, gen: PQGen[object]) -> PQGen[object]:
+        """Notes an operation that is about to run, and returns what is to run in its place."""
+        self._ticket = None
         session = current.get()
         if session is None and not self._writers:
-            return
+            return gen
         self._operation = _describe(gen, self._connection)
         self._in_pipeline = bool(self._pgconn.pipeline_status)
         self._commit_is_piped = self._in_pipeline and (self._commit_is_piped or self._operation.commits)
         if session and self._operation.writes:
             self._writers.add(session)
+        return self._with_ticket(gen) if self._wants_ticket() else gen
+
+    def _wants_ticket(self) -> bool:
+        is_open = self._pgconn.transaction_status == TransactionStatus.INTRANS and not self._in_pipeline
+        if not (self._writers and self._operation.only_commits and is_open):
+            return False
+        misses = self._commits_with_no_ticket
+        self._commits_with_no_ticket += 1
+        return misses < _PATIENCE or misses % _PATIENCE == 0
+
+    def _with_ticket(self, commit: PQGen[object]) -> PQGen[object]:
+        failure: Exception | None = None
+        try:
+            self._ticket = _value_of((yield from self._execute(_TICKET)))
+        except psycopg.Error as error:
+            try:
+                _value_of((yield from self._execute(_RETREAT)))
+            except psycopg.Error:
+                failure = error
+        if self._ticket:
+            self._commits_with_no_ticket = 0
+        self._wait_was_cancelled = False
+        result = yield from commit
+        if failure:  # The attempt has spoiled the transaction, so the COMMIT has rolled back without saying so.
+            raise failure
+        return result
 
     def succeeded(self) -> bool:
         """Notes that the operation has ended well, and returns whether a token is due."""
@@ -243,6 +291,9 @@ class _Watch:
             if operation.commits or self._commit_is_piped:  # As by COMMIT AND CHAIN.
                 self._give(None)
         elif operation.rolls_back:
+            self._writers.clear()
+        elif self._ticket and not self._wait_was_cancelled:
+            self._give(self._ticket)
             self._writers.clear()
         else:
             return self._in_pipeline or not self._pgconn.pipeline_status
@@ -309,16 +360,24 @@ class _Watch:
             self._give(None)
 
     def _ask(self, query: bytes) -> PQGen[str]:
-        """Runs a query of our own, which has one value."""
+        """Runs a query of our own after a commit, which has one value."""
         self.abandoned = True
-        self._pgconn.send_query(query)
-        result = (yield from generators.execute(self._pgconn))[-1]
+        result = yield from self._execute(query)
         self.abandoned = self._pgconn.transaction_status != TransactionStatus.IDLE
-        if result.status != ExecStatus.TUPLES_OK:
-            raise psycopg.errors.error_from_result(result)
-        if not result.ntuples or not (value := result.get_value(0, 0)):
+        if not (value := _value_of(result)):
             raise _NoTokenError(f"{query.decode()} gave no value")
-        return bytes(value).decode("latin-1")
+        return value
+
+    def _execute(self, query: bytes) -> PQGen[PGresult]:
+        self._pgconn.send_query(query)
+        return (yield from generators.execute(self._pgconn))[-1]
+
+
+def _value_of(result: PGresult) -> str | None:
+    if result.status not in (ExecStatus.TUPLES_OK, ExecStatus.COMMAND_OK):
+        raise psycopg.errors.error_from_result(result)
+    value = result.get_value(0, 0) if result.ntuples else None
+    return bytes(value).decode("latin-1") if value else None
 
 
 def _run(gen: PQGen[None], socket: int, timeout: float) -> None:

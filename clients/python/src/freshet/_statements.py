@@ -17,6 +17,7 @@ _writing_sign = re.compile(r"\b(?:insert|update|delete|merge|into|prepared|uesca
 _called_name = re.compile(rf"(?<!{_NAME})({_NAME}+)\s*\(", _FLAGS)
 _comment = re.compile(r"--|/\*")
 _committing_word = re.compile(r"\b(?:commit|end)\b", _FLAGS)
+_plain_commit = re.compile(r"\s*(?:commit|end)(?:\s+(?:work|transaction))?[\s;]*", _FLAGS)
 _query_start = re.compile(r"[\s(]*(?:select|with|insert|update|delete|merge)\b", _FLAGS)
 _second_statement = re.compile(r";\s*\S")
 
@@ -43,3 +44,8 @@ def may_commit(sql: str) -> bool:
     """Whether a text may commit a transaction block. The END of a CASE in a single query does not."""
     is_one_query = _query_start.match(sql) and not _second_statement.search(sql)
     return not is_one_query and bool(_committing_word.search(sql))
+
+
+def is_plain_commit(sql: str) -> bool:
+    """Whether a text commits a transaction block, and does nothing else."""
+    return bool(_plain_commit.fullmatch(sql))

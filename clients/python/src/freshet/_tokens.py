@@ -16,6 +16,7 @@ _STRICT_PREFIX = "f1.65535.0.2147483648."
 
 _part = re.compile(r"[^, ]+")
 _well_formed = re.compile(r"f\d+\.[\w.-]+", re.ASCII)
+_keyed = re.compile(r"(f1(?:\.[^.]+){4}|f2\.p(?:\.[^.]+){8}|f2\.[cm](?:\.[^.]+){9})\..*")
 _strict_number = re.compile(re.escape(_STRICT_PREFIX) + r"([0-9a-f]{1,15})")
 
 
@@ -39,7 +40,8 @@ def is_strict_part(part: str) -> bool:
 
 def without_key(part: str) -> str:
     """Returns a part that asks for at least as much, and names no key of the user's."""
-    return ".".join(part.split(".")[:5]) if part.startswith("f1.") and not is_note(part) else part
+    keyed = _keyed.fullmatch(part)
+    return keyed[1] if keyed and not is_note(part) else part
 
 
 def strict_part(held: Iterable[str], unix_ns: int | None = None) -> str:
