@@ -154,3 +154,20 @@ func TestWhereTheLogCannotBeReadARunThatLacksMuchAppliedLogMayBeACopys(t *testin
 		}
 	}
 }
+
+func TestALostPositionIsNotReportedBeforeTheVerdictOnATicketBesideIt(t *testing.T) {
+	c, reader := crashed(1000)
+	c.report.Unanimous = c.now
+	c.report.LookedBack = &protocol.LookedBack{Number: 1, LookbackResult: origin.LookbackResult{Outcome: origin.LandmarkMissing}}
+	// The notes have the ticket's mark, so its verdict needs a page.
+	ended := &protocol.EndedRuns{Booted: 2e6, Notes: []origin.TicketNote{{Run: origin.RunOf(c.report.Incarnation.Continues), Reach: 168}}}
+	c.report.TicketState = protocol.TicketState{Tickets: protocol.TicketsSupplied, TicketStamp: ended.Stamp(), EndedRuns: ended}
+	c.primaryHolds(1000, nil)
+	parts, _ := token.Parse(nil, reader)
+	ticket := parts[0]
+	ticket.Kind, ticket.ID, ticket.Exact, ticket.Position.LSN = token.Pending, 700, true, 160
+	alone, beside := c.verdictOn(reader), c.verdictOn(token.Append(nil, append(parts, ticket)))
+	if alone != "lost" || beside != "waits" {
+		t.Errorf("alone the read is %s, and with a ticket it %s", alone, beside)
+	}
+}

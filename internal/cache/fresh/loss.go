@@ -100,7 +100,18 @@ func (l *Layout) Doubts(v *View, r *Read) bool {
 	}
 	t, _ := openSession(r) // Shorten has parsed it before
 	defer t.close()
-	return t.meets(l, v, doubtful) && !t.meets(l, v, lost)
+	return t.meets(l, v, doubtful) && (!t.meets(l, v, lost) || t.awaitsVerdict(l, v))
+}
+
+// awaitsVerdict reports whether a ticket that bears on the read is in doubt. A ticket's verdict needs the primary's notes, so it can
+// come after that of a position beside it. To report the position's loss at once would report one failover twice.
+func (t *session) awaitsVerdict(l *Layout, v *View) bool {
+	for i := range t.parts {
+		if part := &t.parts[i]; part.IsTicket() && t.fateFor(l, v, part) == doubtful {
+			return true
+		}
+	}
+	return false
 }
 
 // forgetLost cuts the parts that are lost for this read back to what is left, and says what they stood for.
@@ -163,6 +174,9 @@ func (t *session) replaceLostTicket(l *Layout, i int) {
 func (l *Layout) Demand(v *View, r *Read) (need wal.LSN, next []byte, report string) {
 	t, _ := openSession(r) // Shorten has parsed it before
 	defer t.close()
+	if t.awaitsVerdict(l, v) {
+		return wal.Never, nil, ""
+	}
 	if loss := t.forgetLost(l, v); loss != "" {
 		return 0, t.text(l, nil), "a failover, a restore or a seizure may have undone what this session lately wrote or read of " + loss + "; this is reported once, so check its recent writes"
 	}
