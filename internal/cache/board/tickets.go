@@ -70,16 +70,14 @@ func (s *snapshot) set(to *ticket.Snapshot) {
 	if to == nil {
 		to = &noSnapshot
 	}
-	running, listedBelow, xmax := to.Running, to.Xmax, to.Xmax
-	if !to.ListsRunning() {
-		running, listedBelow, xmax = nil, to.Xmin, to.Xmin
-	} else if len(running) > maxRunning {
+	running, listedBelow := to.Running, to.Xmax
+	if len(running) > maxRunning {
 		running, listedBelow = running[:maxRunning], slices.Min(running[maxRunning:])
 	}
 	s.through.set(to.Through)
 	s.xmin.set(to.Xmin)
 	s.listedBelow.set(listedBelow)
-	s.xmax.set(xmax)
+	s.xmax.set(to.Xmax)
 	s.runningCount.set(len(running))
 	for i, id := range running {
 		s.running[i].set(id)

@@ -97,4 +97,15 @@ var budgets = map[string]check.Alarms{
 	"TestTokensThatNameNoIncarnationKeepThePromises":                                                   {check.Unwatched: 121, check.Twins: 205, check.Failover: 348},                // 2, 35, 76
 	"TestWhatADeposedPrimaryCommitsOutOfSightIsLost":                                                   {check.Failover: 20},                                                         // 7
 	"TestWritesOfALaterTimelineOutliveThePromotionOfATwinsFollower":                                    {check.Twins: 175},                                                           // 87
+
+	// Tickets put records between commits, so more fills are dated past the last commit that survives. These alarms are all about readers' positions.
+	"TestAFailoverToALaggingReplicaIsAdmittedHoweverLateItIsSeen/out_of_reach" + withTickets:                  {check.Failover: 33},                     // 10
+	"TestAStoppedCopyThatPassesTheTokensUnseenIsReported" + withTickets:                                       {check.Restore: 118},                     // 56
+	"TestTheInterlock/a_copy's_data_has_left_the_next_timeline_admitted" + withTickets:                        {check.Failover: 61},                     // 15
+	"TestTheInterlock/a_replica_follows_a_deposed_primary_that_has_taken_the_new_one's_history" + withTickets: {check.Failover: 35},                     // 8
+	"TestTheInterlock/a_replica_is_lost_before_the_set-up_reaches_it" + withTickets:                           {check.Failover: 30},                     // 10
+	"TestTicketsKeepThePromises/careless":                                                                     {check.Failover: 60, check.Restore: 204}, // 22, 70
+	"TestTicketsKeepThePromises/losses":                                                                       {check.Failover: 22, check.Restore: 66},  // 1, 11
+	"TestTicketsKeepThePromises/older_keepers":                                                                {check.Failover: 22, check.Restore: 114}, // 0, 43
+	"TestTicketsKeepThePromises/prepared":                                                                     {check.Failover: 22, check.Restore: 66},  // 4, 23
 }

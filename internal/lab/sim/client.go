@@ -299,7 +299,7 @@ func (w *World) judge(q *request, answer cache.Answer) {
 	}
 	if len(q.token) > 0 {
 		evidence := tokens{sent: q.token, returned: answer.Token, began: q.Began, transactions: w.transactions}
-		q.Evidence, q.Forfeits = evidence, answer.Status == cache.Lost && evidence.forfeit()
+		q.Evidence, q.Forfeits = evidence, answer.Status == cache.Lost && evidence.forfeit(w.mayLackVerdicts(q.Began))
 	}
 	switch answer.Status {
 	case cache.Found, cache.Absent, cache.Invalid:

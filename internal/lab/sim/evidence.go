@@ -68,9 +68,9 @@ func (t tokens) withheld() []token.Part {
 }
 
 // forfeit reports whether an alarm takes back a ticket that is promised no exact verdict: one that names many
-// transactions, or was sent before its commit was acknowledged.
-func (t tokens) forfeit() bool {
+// transactions, or was sent before its commit was acknowledged. If the keepers may know nothing of tickets, none is.
+func (t tokens) forfeit(olderKeepers bool) bool {
 	return slices.ContainsFunc(t.withheld(), func(p token.Part) bool {
-		return p.Kind == token.Many || (p.IsTicket() && !t.transactions[nameOf(&p)].acknowledgedBy(t.began))
+		return p.Kind == token.Many || (p.IsTicket() && (olderKeepers || !t.transactions[nameOf(&p)].acknowledgedBy(t.began)))
 	})
 }

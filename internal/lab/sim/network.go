@@ -55,6 +55,7 @@ func (w *World) send(from *node, toID placement.NodeID, message protocol.Message
 	if copied := message.Copy; copied != nil && copied.Held && copied.Asked != 0 {
 		w.counts.Copied++
 	}
+	message = w.withoutTickets(from, to, message)
 	if w.isCut(path{from: from, to: to}) || w.Chance(weather) {
 		return
 	}

@@ -22,7 +22,7 @@ var (
 	seedFlag    = flag.Uint64("seed", 0, "replay this one seed, and print its story")
 	firstFlag   = flag.Uint64("first", 1, "the first seed")
 	seedsFlag   = flag.Uint64("seeds", 0, "how many seeds each scenario gets, instead of its usual number")
-	ticketsFlag = flag.String("tickets", "none", "only: run just the seeds in which clients take tickets; none: just the others")
+	ticketsFlag = flag.String("tickets", "", "only: run just the seeds in which clients take tickets; none: just the others")
 )
 
 func TestMain(m *testing.M) {
@@ -108,6 +108,9 @@ func keepsPromises(t *testing.T, s Scenario, seeds uint64, open ...openSeed) {
 		keepsPromisesWithin(t, budget, s, seeds, open...)
 	}
 	if *ticketsFlag != "none" && (*seedFlag == 0 || *ticketsFlag == "only") {
+		if _, own := budgets[t.Name()+withTickets]; own {
+			budget = budgetOf(t.Name() + withTickets)
+		}
 		keepsPromisesWithin(t, budget, s.WithTickets(), (seeds+3)/4)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // Tickets says how the clients use them. With the zero value they take only positions, and nothing is drawn for it.
@@ -217,4 +218,25 @@ func (w *World) shedTickets() (complaint string) {
 		}
 	}
 	return complaint
+}
+
+// withoutTickets returns a message as it would be between a node and a keeper of release 0.5, if its keeper is one.
+func (w *World) withoutTickets(from, to *node, message protocol.Message) protocol.Message {
+	if message.Poll != nil && slices.Contains(w.olderKeepers, to) {
+		message.Poll = new(*message.Poll)
+		message.Poll.TicketStamp, message.Poll.NeedCommits, message.Poll.Page = 0, nil, nil
+	} else if message.Report != nil && slices.Contains(w.olderKeepers, from) {
+		message.Report = new(*message.Report)
+		message.Report.TicketState = protocol.TicketState{}
+		if feed := message.Report.Feed; feed != nil {
+			message.Report.Feed = new(*feed)
+			message.Report.Feed.Listed = nil
+		}
+	}
+	return message
+}
+
+// mayLackVerdicts reports whether a node that got a read at some time may have heard only from older keepers.
+func (w *World) mayLackVerdicts(began virtual.Time) bool {
+	return len(w.olderKeepers) > 0 || (w.upgradedAt != 0 && began < w.upgradedAt+time.Second)
 }

@@ -155,6 +155,9 @@ type World struct {
 
 	// transactions has those that took a ticket.
 	transactions map[transactionName]*transaction
+	// olderKeepers are the nodes whose keepers know nothing of tickets, as in release 0.5. The last was upgraded at upgradedAt.
+	olderKeepers []*node
+	upgradedAt   virtual.Time
 
 	counts Counts
 	trace  io.Writer

@@ -7,21 +7,21 @@ const (
 	NoDone          Flaw = "no-done"           // a verdict needs a status, however old the transaction
 	UnfinishedKept  Flaw = "unfinished-kept"   // a transaction that is still prepared counts as kept
 	FinalPage       Flaw = "final-page"        // a page is believed of transactions that had not ended
-	ReplicaSnapshot Flaw = "replica-snapshot"  // a replica's snapshot is taken to list the running ids
+	ReplicaSnapshot Flaw = "replica-snapshot"  // a snapshot lists no running ids, as a replica's does not
 	ProofResolves   Flaw = "proof-resolves"    // any answer turns a pending part into the position of that answer
 	ProofBeforePage Flaw = "proof-before-page" // a proof answers a part that only a later page has shown to be kept
 	PlainPosition   Flaw = "plain-position"    // a part forgets its mark once its commit's end is known
 	OldEnd          Flaw = "old-end"           // a commit's end is believed after its run
 	PendingEpoch    Flaw = "pending-epoch"     // a ticket's epoch is taken for that of its commit
+	NoRemainder     Flaw = "no-remainder"      // a lost part leaves nothing in the token
 	MergeByID       Flaw = "merge-by-id"       // a part covers those with lower ids
 	MergeByEnd      Flaw = "merge-by-end"      // a part covers those whose commits end earlier
 )
 
-// The flaws of what the simulator stands in for: the SQL of tickets, and a node's use of their rules.
+// The flaws of what the simulator stands in for: the SQL of tickets, and of probes.
 const (
-	StoreOnce   Flaw = "store-once"   // a ticket stores its mark in one sequence, once
-	NoMessage   Flaw = "no-message"   // a ticket logs no record that bears its id
-	ReachAhead  Flaw = "reach-ahead"  // the reach is logged ahead of itself, as by nextval
-	EarlyFlush  Flaw = "early-flush"  // a snapshot's position is read before the snapshot
-	NoRemainder Flaw = "no-remainder" // a lost part leaves nothing in the token
+	StoreOnce  Flaw = "store-once"  // a ticket stores its mark in one sequence, once
+	NoMessage  Flaw = "no-message"  // a ticket logs no record that bears its id
+	ReachAhead Flaw = "reach-ahead" // the reach is logged ahead of itself, as by nextval
+	EarlyFlush Flaw = "early-flush" // a snapshot's position is read before the snapshot
 )

@@ -12,14 +12,13 @@ import (
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
-// Snapshot is a member's pg_current_snapshot().
+// Snapshot is a primary's pg_current_snapshot(). A replica's would not do, since it lists no running ids.
 type Snapshot struct {
 	Xmin, Xmax ID
 	Running    []ID
-	Primary    bool
-	// Through is how far the member had flushed its log, or a replica received it, when it was asked after the snapshot.
+	// Through is how far the primary had flushed its log when it was asked after the snapshot.
 	Through wal.LSN
-	// Inserted is how far a primary had laid out its log by then, flushed or not.
+	// Inserted is how far it had laid out its log by then, flushed or not.
 	Inserted wal.LSN
 }
 
@@ -35,11 +34,8 @@ func (s *Snapshot) Ended(p *token.Part) bool {
 	} else if p.ID < s.Xmin {
 		return true
 	}
-	return s.ListsRunning() && p.ID < s.Xmax && !slices.ContainsFunc(s.Running, func(id ID) bool { return p.Oldest() <= id && id <= p.ID })
+	return p.ID < s.Xmax && !slices.ContainsFunc(s.Running, func(id ID) bool { return p.Oldest() <= id && id <= p.ID })
 }
-
-// ListsRunning is false for a replica's snapshot, of which only Xmin counts.
-func (s *Snapshot) ListsRunning() bool { return s.Primary || flaw.On(flaw.ReplicaSnapshot) }
 
 // follows reports whether a snapshot has more log than another, which may be nil, or as much and shows more.
 func (s *Snapshot) follows(other *Snapshot) bool {

@@ -38,7 +38,7 @@ func TestManyEndOnlyWhenNoneBetweenThemRuns(t *testing.T) {
 	many := pending
 	many.Kind, many.First = token.Many, pending.ID-4
 	for running, want := range map[ticket.ID]bool{many.First - 1: true, many.First: false, many.ID - 1: false, many.ID: false, many.ID + 1: true} {
-		s := ticket.Snapshot{Xmin: running, Xmax: many.ID + 2, Running: []ticket.ID{running}, Primary: true, Through: 200}
+		s := ticket.Snapshot{Xmin: running, Xmax: many.ID + 2, Running: []ticket.ID{running}, Through: 200}
 		if s.Ended(&many) != want {
 			t.Errorf("while %d runs, %d to %d have ended: %t", running, many.First, many.ID, !want)
 		}
@@ -47,11 +47,11 @@ func TestManyEndOnlyWhenNoneBetweenThemRuns(t *testing.T) {
 
 func TestASnapshotFromBeforeABackendsCrashEndsNoLaterTicket(t *testing.T) {
 	g := ticket.Progress{Run: pending.Incarnation}
-	g.Saw(second, &ticket.Snapshot{Xmin: pending.ID + 5, Xmax: pending.ID + 5, Primary: true, Through: 90, Inserted: 300})
+	g.Saw(second, &ticket.Snapshot{Xmin: pending.ID + 5, Xmax: pending.ID + 5, Through: 90, Inserted: 300})
 	if end := g.End(&pending); end != wal.Never {
 		t.Errorf("the ticket ends by %d", end)
 	}
-	g.Saw(2*second, &ticket.Snapshot{Xmin: pending.ID + 2, Xmax: pending.ID + 2, Primary: true, Through: 200})
+	g.Saw(2*second, &ticket.Snapshot{Xmin: pending.ID + 2, Xmax: pending.ID + 2, Through: 200})
 	if end := g.End(&pending); end != 200 {
 		t.Errorf("after its commit the ticket ends by %d", end)
 	}
@@ -59,8 +59,8 @@ func TestASnapshotFromBeforeABackendsCrashEndsNoLaterTicket(t *testing.T) {
 
 func TestALateSnapshotKeepsNoSettledTicketInTheToken(t *testing.T) {
 	g := ticket.Progress{Run: pending.Incarnation}
-	g.Saw(second, &ticket.Snapshot{Xmin: pending.ID + 1, Xmax: pending.ID + 1, Primary: true, Through: 200})
-	g.Saw(2*second, &ticket.Snapshot{Xmin: pending.ID, Xmax: pending.ID + 1, Running: []ticket.ID{pending.ID}, Primary: true, Through: 200})
+	g.Saw(second, &ticket.Snapshot{Xmin: pending.ID + 1, Xmax: pending.ID + 1, Through: 200})
+	g.Saw(2*second, &ticket.Snapshot{Xmin: pending.ID, Xmax: pending.ID + 1, Running: []ticket.ID{pending.ID}, Through: 200})
 	if g.Settle(200); !g.Settled.Ended(&pending) {
 		t.Error("the ticket stays")
 	}
@@ -71,7 +71,7 @@ func TestTheLastSnapshotCountsHoweverLongNothingSettles(t *testing.T) {
 	const probes = 1000
 	for i := range probes + 1 {
 		next := pending.ID + 1 - probes + origin.FullXID(i)
-		g.Saw(clock.Instant(i)*second, &ticket.Snapshot{Xmin: next, Xmax: next, Primary: true, Through: wal.LSN(i)})
+		g.Saw(clock.Instant(i)*second, &ticket.Snapshot{Xmin: next, Xmax: next, Through: wal.LSN(i)})
 	}
 	if end := g.End(&pending); end != probes {
 		t.Errorf("the ticket ends by %d", end)

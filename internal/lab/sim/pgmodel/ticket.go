@@ -12,9 +12,6 @@ import (
 
 // ticketLog is what a log says of the transactions that take tickets. It is immutable.
 type ticketLog struct {
-	// ended is past every one that a record ends, and open has those that were running then.
-	ended    ticket.ID
-	open     []ticket.ID
 	prepared []*Ticketed
 	notes    []ticketNote
 	// The statuses of ids below forgotten have been truncated.
@@ -33,7 +30,7 @@ func (r *Record) ticketLog() *ticketLog {
 		return new(ticketLog)
 	}
 	log := *r.tickets
-	log.open, log.prepared, log.notes = slices.Clone(log.open), slices.Clone(log.prepared), slices.Clone(log.notes)
+	log.prepared, log.notes = slices.Clone(log.prepared), slices.Clone(log.notes)
 	return &log
 }
 
@@ -42,7 +39,6 @@ func (m *Member) ending(t *Ticketed, r *Record) *Record {
 	ids, log := m.transactions(), m.tip().ticketLog()
 	ids.end(t.id)
 	log.prepared = slices.DeleteFunc(log.prepared, func(prepared *Ticketed) bool { return prepared == t })
-	log.ended, log.open = max(log.ended, t.id+1), slices.Clone(ids.running)
 	r.tickets, r.bears = log, t.id
 	return r
 }
