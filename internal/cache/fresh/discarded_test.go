@@ -29,8 +29,14 @@ func hears(events ...event) event {
 }
 
 func (v *View) fateOfWrite(booted origin.ServerTime, timeline wal.Timeline, lsn wal.LSN) fate {
-	f, _ := v.judge(&token.Part{Incarnation: token.IncarnationOf(booted), Exact: true, Position: wal.Position{Timeline: timeline, LSN: lsn}}, arrival)
+	f, _ := v.judge(asSpelled(token.Part{Incarnation: token.IncarnationOf(booted), Exact: true, Position: wal.Position{Timeline: timeline, LSN: lsn}}), arrival)
 	return f
+}
+
+// asSpelled takes a part's LSN for that of its text, whose last bits say whether a writer's position is recorded.
+func asSpelled(part token.Part) *token.Part {
+	parts, _ := token.Parse(nil, token.Append(nil, []token.Part{part}))
+	return &parts[0]
 }
 
 // In each history run 3 writes at 25,000, and the last run lacks that. What run 1 wrote at 5,000 is kept.

@@ -148,7 +148,7 @@ func TestTheFateOfAWritersToken(t *testing.T) {
 			event(v)
 		}
 		wrote := !strings.HasPrefix(name, "of a read")
-		part := &token.Part{Incarnation: token.IncarnationOf(c.writer), Exact: wrote, Position: wal.Position{Timeline: c.timeline, LSN: c.lsn}}
+		part := asSpelled(token.Part{Incarnation: token.IncarnationOf(c.writer), Exact: wrote, Position: wal.Position{Timeline: c.timeline, LSN: c.lsn}})
 		// The store may have gone back to the token's log, until there is news from after the read.
 		v.Horizon = arrival - 1
 		if got, _ := v.judge(part, arrival); got != min(c.want, doubtful) {

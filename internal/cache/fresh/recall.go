@@ -101,7 +101,7 @@ func (g *Lineage) awaitsRecall(part *token.Part) bool {
 			return true
 		}
 		for _, r := range account.Runs {
-			if token.IncarnationOf(r.Booted) == part.Incarnation && (g.Current != 0 || r.Wrote.Lacks(part.Position.LSN)) {
+			if token.IncarnationOf(r.Booted) == part.Incarnation && (g.Current != 0 || r.Wrote.Lacks(part.Place().LSN)) {
 				return true
 			}
 		}

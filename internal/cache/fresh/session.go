@@ -163,8 +163,9 @@ func (t *session) settle(l *Layout, v *View, covered wal.LSN) {
 		}
 		f, _ := v.judge(part, t.read.Arrived)
 		if part.Open() {
-			if f != alien && v.Lineage.Current != 0 && (f == foreign || part.Position.LSN > covered) {
-				part.Incarnation, part.Position.LSN, t.changed = v.Lineage.Current, covered, true
+			if f != alien && v.Lineage.Current != 0 && (f == foreign || part.Asks() > covered) {
+				part.Lower(covered)
+				part.Incarnation, t.changed = v.Lineage.Current, true
 			}
 			continue
 		}

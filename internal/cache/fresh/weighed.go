@@ -41,7 +41,7 @@ var weighed = map[reflect.Type]weighing{
 	reflect.TypeFor[definitions]():  {"awaited", "configured"},
 	reflect.TypeFor[Read]():         {"Key Token Mode Arrived", ""},
 	reflect.TypeFor[memory.Meta]():  {"Lower Upper OwnHorizon Timeline Generation Bucket Absent TooLarge List", "Sole"},
-	reflect.TypeFor[token.Part]():   {"Kind Shard Badge Epoch Position Incarnation Exact Database ID First End Key", ""},
+	reflect.TypeFor[token.Part]():   {"Kind Shard Badge Epoch Position Incarnation Exact Backing unread Database ID First End Key", ""},
 }
 
 var allWeighed = len(unweighed(weighed)) == 0

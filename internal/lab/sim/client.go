@@ -157,7 +157,7 @@ func (c *client) committed(receipt pgmodel.Receipt, byKey bool) {
 		part.Incarnation, part.Exact = token.IncarnationOf(receipt.Booted), true
 		part.Database = token.DatabaseOf(receipt.Record.System())
 		if receipt.Recorded || loose {
-			part.Position.LSN++
+			part.Backing = token.Recorded
 		}
 	}
 	for _, v := range receipt.Record.Versions {

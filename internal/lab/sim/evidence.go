@@ -52,7 +52,7 @@ func (t tokens) accusing(shard *pgmodel.Shard) []token.Part {
 		if p.IsTicket() {
 			return p.Shard != shard.Number || (t.transactions[nameOf(&p)].keptSince(t.began) && !shard.WasRolledBack())
 		}
-		return p.Shard != shard.Number || (p.Recorded() && shard.Remembers(p.Incarnation, p.Position.LSN-1, t.began))
+		return p.Shard != shard.Number || (p.Recorded() && shard.Remembers(p.Incarnation, p.Position.LSN, t.began))
 	})
 }
 

@@ -19,7 +19,7 @@ func TestOnlyAPartThatAnAlarmTakesOutCanFitADoubt(t *testing.T) {
 	old := shard.Primary
 	old.Write(store.Keys, func(r pgmodel.Receipt) {
 		recorded = token.Part{Position: r.Position, Incarnation: token.IncarnationOf(r.Booted), Exact: true}
-		recorded.Position.LSN++
+		recorded.Backing = token.Recorded
 	})
 	loop.Run(second)
 	// Two servers are promoted at one position, and both take timeline 2.

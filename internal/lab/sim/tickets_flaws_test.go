@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	staleRow   = symptom{check.ReadYourWrites, `though its session had v\d+ \([^,)]*\)$`}
+	staleRow   = symptom{check.ReadYourWrites, `though its session had v\d+ \(shard \d+, [^,)]*\)$`}
 	heldTicket = symptom{check.Recovery, "a session still holds"}
 )
 

@@ -11,7 +11,7 @@ const badgeShift = 48
 
 // lsnField returns a part's LSN field. The SQL function freshet.token does the same.
 func (p *Part) lsnField() uint64 {
-	lsn := uint64(p.Position.LSN)
+	lsn := uint64(p.spelledLSN())
 	if _, log := p.fields(); log >= 2<<incarnationBits && lsn>>badgeShift == 0 {
 		return uint64(p.Badge)<<badgeShift | lsn
 	}

@@ -68,7 +68,7 @@ func foldEpochs(parts []Part) []Part {
 		}
 		for _, part := range log {
 			if newest.raise(part); part.Epoch < newest.Epoch {
-				oldest.Position.LSN = max(oldest.Position.LSN, part.Position.LSN)
+				oldest.reach(&part)
 			}
 		}
 		oldest.Key, newest.Key = nil, nil
@@ -113,7 +113,7 @@ func dropCovered(parts []Part) []Part {
 			switch last := &kept[len(kept)-1]; {
 			case bytes.Equal(last.Key, part.Key):
 				last.raise(part)
-			case len(kept[first].Key) > 0 || kept[first].Epoch < part.Epoch || kept[first].Position.LSN < part.Position.LSN:
+			case len(kept[first].Key) > 0 || kept[first].Epoch < part.Epoch || kept[first].spelledLSN() < part.spelledLSN():
 				kept = append(kept, part)
 			}
 		}
@@ -126,7 +126,7 @@ func dropCovered(parts []Part) []Part {
 
 // oldestOf returns an era's lowest position, for the whole shard.
 func oldestOf(era []Part) Part {
-	oldest := slices.MinFunc(era, func(a, b Part) int { return cmp.Compare(a.Position.LSN, b.Position.LSN) })
+	oldest := slices.MinFunc(era, func(a, b Part) int { return cmp.Compare(a.spelledLSN(), b.spelledLSN()) })
 	oldest.Key = nil
 	return oldest
 }
@@ -134,7 +134,7 @@ func oldestOf(era []Part) Part {
 // outlasts reports whether a writer's oldest part stays beside one for the whole shard that covers it. Under set-up format 5, a dump
 // that is restored between the two leaves the Database as it was, so only the older one can tell a node of that loss.
 func (p *Part) outlasts(cover *Part) bool {
-	return p.Exact && !p.Open() && len(cover.Key) == 0 && p.Position.LSN < cover.Position.LSN
+	return p.Exact && !p.Open() && len(cover.Key) == 0 && p.spelledLSN() < cover.spelledLSN()
 }
 
 func dropKeys(parts []Part, excess int) []Part {
@@ -181,7 +181,7 @@ func sameEra(a, b Part) bool { return compareEras(&a, &b) == 0 }
 
 func (p *Part) raise(to Part) {
 	p.Epoch = max(p.Epoch, to.Epoch)
-	p.Position.LSN = max(p.Position.LSN, to.Position.LSN)
+	p.reach(&to)
 }
 
 // leading returns the first parts that are alike.

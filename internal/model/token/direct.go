@@ -26,11 +26,11 @@ func AfterDirectRead(held string, now time.Time) string {
 			lsn = max(lsn, part.Position.LSN+1)
 		}
 	}
-	return string(Append(nil, []Part{{Shard: noShard, Incarnation: IncarnationOf(0), Position: wal.Position{LSN: lsn}}}))
+	return string(Append(nil, []Part{{Kind: DirectRead, Shard: noShard, Incarnation: IncarnationOf(0), Position: wal.Position{LSN: lsn}}}))
 }
 
 // OfDirectRead reports whether AfterDirectRead made a part.
-func (p *Part) OfDirectRead() bool { return p.Shard == noShard }
+func (p *Part) OfDirectRead() bool { return p.Kind == DirectRead }
 
 // Seen reports whether a node made a part, for a row that had changed within the staleness bound, or whose change the primary did not show yet.
 func (p *Part) Seen() bool { return !p.Exact && !p.Open() && !p.Queried() }

@@ -224,11 +224,11 @@ func (h *holdings) highest(of Source) (number wal.LSN) {
 }
 
 func newNote(name Incarnation, at time.Time) Part {
-	return Part{Shard: noteShard, Badge: keyspace.LeastBadge, Incarnation: name, Position: wal.Position{LSN: wal.LSN(at.UnixMilli())}, Key: []byte(NoKey)}
+	return Part{Kind: Note, Shard: noteShard, Badge: keyspace.LeastBadge, Incarnation: name, Position: wal.Position{LSN: wal.LSN(at.UnixMilli())}, Key: []byte(NoKey)}
 }
 
 // IsNote reports whether a part is a note.
-func (p *Part) IsNote() bool { return p.Shard == noteShard }
+func (p *Part) IsNote() bool { return p.Kind == Note }
 
 func (p *Part) source() Source { return Source(p.Incarnation % (1 << sourceBits)) }
 

@@ -28,7 +28,7 @@ func (h *holdings) noteReported(sent string, next []byte) {
 	after, _ := Parse(nil, next)
 	for _, part := range before {
 		// The note is for the position under any key, unless the token still has it under one.
-		if !slices.ContainsFunc(after, func(kept Part) bool { return sameEra(kept, part) && kept.Position == part.Position }) {
+		if !slices.ContainsFunc(after, func(kept Part) bool { return sameEra(kept, part) && kept.spelledLSN() == part.spelledLSN() }) {
 			part.Key = nil
 		}
 		if name := reportOf(part); !part.Open() && !slices.ContainsFunc(after, func(kept Part) bool { return reportOf(kept) == name }) {

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strconv"
 
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -47,6 +46,10 @@ type Kind uint8
 const (
 	// Positional asks for the log up to a position.
 	Positional Kind = iota
+	// DirectRead stands for a read straight from a database: see AfterDirectRead.
+	DirectRead
+	// Note says when a session last had an answer from some source: see notes.go. It asks nothing.
+	Note
 	// Pending is a ticket as the database gave it. Its transaction may not have ended.
 	Pending
 	// Committed is a ticket to which a node has added the end of its commit.
@@ -66,98 +69,14 @@ type Part struct {
 	// position. Otherwise it is the last that a node knew of, and the log may be its successor's.
 	Incarnation Incarnation
 	Exact       bool
+	Backing     Backing
+	unread      bool
 	Database    Database
 	// ID is a ticket's transaction. End is where the commit of a Committed one ends in its run's own log, and Epoch is then the commit's.
 	ID, First ID
 	End       wal.LSN
 	// Key is in the form that EncodeKey gives, and empty for a part that covers the whole shard.
 	Key []byte
-}
-
-// Open reports whether a part stands for whatever its token's transaction went on to commit, which is usually nothing.
-// So it is never lost. It has no timeline, and its LSN is beyond any log until a read lowers that.
-func (p *Part) Open() bool { return p.Incarnation != 0 && p.Position.Timeline == 0 }
-
-// Asks returns how far a read must reflect the log. One byte short of a page's end, where no record can end, is how
-// freshet.token writes a whole record that ends with its page. The end itself may lie within a record: see wal.Seam.
-//
-// No position alone answers a ticket.
-func (p *Part) Asks() wal.LSN {
-	lsn := p.Position.LSN
-	if p.IsTicket() {
-		return wal.Never
-	} else if lsn%wal.Page == wal.Page-1 && p.Exact && lsn != wal.Never {
-		return lsn + 1
-	} else if p.Recorded() || p.lacksItsRecord() {
-		return lsn - lsn%recordAlignment
-	}
-	return lsn
-}
-
-// recordAlignment divides the position at which any record ends.
-const recordAlignment = 8
-
-// Recorded reports whether the database had durably recorded that the part's run got this far, before it gave the part: see
-// origin.Note. Such a position is one byte past a record's end. Programs that do not know this ask for one record more, which has come.
-func (p *Part) Recorded() bool {
-	return p.Exact && !p.IsTicket() && p.Position.LSN%recordAlignment == 1 && p.Position.LSN > 1
-}
-
-// Place returns a part's position as it would be with no such record.
-func (p *Part) Place() wal.Position {
-	at := p.Position
-	if p.Recorded() || p.lacksItsRecord() {
-		if at.LSN = p.Asks(); at.LSN%wal.Page == 0 {
-			at.LSN--
-		}
-	}
-	return at
-}
-
-// Lower moves a part back on its log. A record covers all of that, and a part that had none gains none.
-func (p *Part) Lower(to wal.LSN) {
-	recorded := p.Recorded()
-	if p.Position.LSN = to; !recorded {
-		p.Position = p.Place()
-	} else if to%recordAlignment == 0 {
-		p.Position.LSN++
-	}
-}
-
-// Unrecorded returns a writer's token as it would be with no such record, for when that may not have become durable.
-func Unrecorded(text string) string {
-	parts, err := Parse(nil, []byte(text))
-	if err != nil || !slices.ContainsFunc(parts, func(p Part) bool { return p.Recorded() }) {
-		return text
-	}
-	for i := range parts {
-		if p := &parts[i]; p.Recorded() {
-			p.Position.LSN++
-		}
-	}
-	return string(Append(nil, parts))
-}
-
-// lacksItsRecord reports whether Unrecorded made a part. It lies two bytes past a record's end.
-func (p *Part) lacksItsRecord() bool {
-	return p.Exact && !p.IsTicket() && p.Position.LSN%recordAlignment == 2 && p.Position.LSN > 2
-}
-
-// Confirmed reports whether a quorum's replicas had all the log up to a writer's part when it was given. One that lacks
-// its record can lie past that, by the commits of others. So can any of release 0.4's Go client.
-func (p *Part) Confirmed() bool { return p.Exact && !p.IsTicket() && !p.lacksItsRecord() }
-
-// unread is set in the LSN with which freshet.token makes an open part.
-const unread wal.LSN = 1 << 47
-
-// Unread reports whether a part is open, and no read has lowered it yet.
-func (p *Part) Unread() bool { return p.Open() && p.Position.LSN&unread != 0 }
-
-// MakeOpen turns a part into an unread one, which still asks for every write that it did.
-func (p *Part) MakeOpen() {
-	p.Kind, p.ID, p.First, p.End = Positional, 0, 0, 0
-	p.Position = wal.Position{LSN: p.Position.LSN | unread}
-	p.Incarnation, p.Exact, p.Database = max(p.Incarnation, IncarnationOf(0)), false, 0
 }
 
 // Parse appends the parts of text to dst. Their keys point into text. On an error it returns
@@ -205,6 +124,7 @@ func (s *scanner) part(p *Part) error {
 		return ErrMalformed
 	}
 	p.setLSNField(lsn)
+	p.readFacts()
 	p.Key = key
 	return nil
 }

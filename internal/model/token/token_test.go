@@ -148,7 +148,7 @@ func FuzzNothingWeakensAToken(f *testing.F) {
 			if !slices.ContainsFunc(compact, func(c token.Part) bool {
 				return !c.IsTicket() && c.Shard == part.Shard && c.Position.Timeline == part.Position.Timeline && c.Epoch >= part.Epoch &&
 					c.Incarnation == part.Incarnation && c.Exact == part.Exact &&
-					c.Position.LSN >= part.Position.LSN && (len(c.Key) == 0 || bytes.Equal(c.Key, part.Key))
+					(c.Asks() >= part.Asks() || c.Place().LSN >= part.Place().LSN) && (len(c.Key) == 0 || bytes.Equal(c.Key, part.Key))
 			}) {
 				t.Fatalf("%v lost %v", compact, part)
 			}
@@ -157,11 +157,11 @@ func FuzzNothingWeakensAToken(f *testing.F) {
 }
 
 func TestLoweringAPartNeitherMakesNorLosesItsRecord(t *testing.T) {
-	for _, from := range []wal.LSN{800, 801} {
+	for _, backing := range []token.Backing{token.Flushed, token.Recorded} {
 		for _, to := range []wal.LSN{400, 401} {
-			part := token.Part{Incarnation: token.IncarnationOf(1), Exact: true, Position: wal.Position{Timeline: 1, LSN: from}}
-			if part.Lower(to); part.Asks() != 400 || part.Recorded() != (from == 801) {
-				t.Errorf("from %d to %d: got %+v", from, to, part)
+			part := token.Part{Incarnation: token.IncarnationOf(1), Exact: true, Backing: backing, Position: wal.Position{Timeline: 1, LSN: 800}}
+			if part.Lower(to); part.Asks() != 400 || part.Recorded() != (backing == token.Recorded) {
+				t.Errorf("backing %d to %d: got %+v", backing, to, part)
 			}
 		}
 	}

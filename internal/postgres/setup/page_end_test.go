@@ -50,7 +50,7 @@ func TestATokenDoesNotPassForATornRecordWhenItsCommitEndsWithThePage(t *testing.
 			t.Fatal(err)
 		}
 		part := parse(t, text)[0]
-		at, flushed := part.Position.LSN, position(t, conn, "pg_current_wal_flush_lsn")
+		at, flushed := part.Place().LSN, position(t, conn, "pg_current_wal_flush_lsn")
 		if part.Asks() < end || part.Asks() > flushed {
 			t.Errorf("%+v: the token is at %s, for a commit that ends at %s in a log that is flushed to %s", call, at, end, flushed)
 		}
