@@ -8,6 +8,11 @@ import (
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
+// ResolveTickets is fresh.Layout.ResolveTickets.
+func (c *Cache) ResolveTickets(now clock.Instant, token string) string {
+	return c.knowledge.Layout().ResolveTickets(now, token)
+}
+
 // askAboutTickets asks for the pages that a read's tickets need, and for their commits on other shards than the key's.
 // This read need not wait for those commits, but the session's next reads would each take a proof until the node's next poll.
 func (c *Cache) askAboutTickets(now clock.Instant, l *fresh.Layout, w *waiter, own keyspace.Shard) {

@@ -79,7 +79,7 @@ func (s *connection) join(args [][]byte) {
 		}
 		tokens = append(tokens, token.Split(string(arg), token.MaxBytes)...)
 	}
-	if short, err := token.Join(tokens...); err != nil {
+	if short, err := s.shorten(tokens...); err != nil {
 		s.w.Error("ERR " + err.Error())
 	} else {
 		s.w.Bulk([]byte(short))

@@ -16,11 +16,21 @@ func (s *connection) answerQuestion(get *wire.Get) *wire.Answer {
 		a := s.shardOf(get.Key)
 		return &wire.Answer{ID: get.ID, Status: a.Status, Fresh: a.FreshUntil.Sub(s.now), Row: a.Row, Reason: a.Reason}
 	}
-	short, err := token.Join(string(get.Token))
+	short, err := s.shorten(string(get.Token))
 	if err != nil {
 		return &wire.Answer{ID: get.ID, Status: read.Invalid, Reason: err.Error()}
 	}
 	return &wire.Answer{ID: get.ID, Status: read.Absent, Token: []byte(short)}
+}
+
+// shorten returns a short token that covers all of some others.
+func (s *connection) shorten(tokens ...string) (string, error) {
+	if resolve := s.server.options.ResolveTickets; resolve != nil {
+		for i := range tokens { // Joining them first could give up naming each transaction.
+			tokens[i] = resolve(s.now, tokens[i])
+		}
+	}
+	return token.Join(tokens...)
 }
 
 func (s *connection) shardOf(key []byte) cache.Answer {

@@ -61,6 +61,8 @@ type Options struct {
 	Split func(now clock.Instant) []keyspace.Shard
 	// ShardOf, if set, answers for the shard that owns a key.
 	ShardOf func(now clock.Instant, key string) cache.Answer
+	// ResolveTickets, if set, returns a token whose tickets merge as far as the node knows their commits.
+	ResolveTickets func(now clock.Instant, token string) string
 	// Primaries, if set, returns those that the node follows.
 	Primaries func(now clock.Instant) []token.Primary
 	// AfterMisses, if set, is called once some reads have begun to wait, so that what they made the cache send can leave together.

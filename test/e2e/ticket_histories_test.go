@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
@@ -73,6 +74,25 @@ func TestATicketReadsItsOwnWrite(t *testing.T) {
 		}
 		c.sheds(session, "trips:1", tripRow(1, 100))
 	})
+}
+
+func TestANodeJoinsTheTicketsOfASessionThatOnlyWrites(t *testing.T) {
+	t.Parallel()
+	c := ticketed(t, solo)
+	c.start(1)
+	c.awaitFresh()
+	conn := pgtest.Connect(t, c.shards[0].Primary().DSN)
+	var tickets []string
+	for rev := 1; rev <= 100; rev++ {
+		tickets = append(tickets, c.ticketIn(conn, setRevSQL(1, rev)))
+	}
+	var joined string
+	eventually(t, func() error {
+		reply, err := call(c.nodes[0].addr, "FCALL_RO", "join", "0", strings.Join(tickets, ","))
+		joined = strings.Join(reply, ",")
+		return cmp.Or(err, complain(!strings.Contains(joined, ",") && !strings.HasPrefix(joined, "f2.m"), "they join to %s", joined))
+	})
+	c.reads(c.resume(joined).Get, "trips:1", tripRow(1, 100))
 }
 
 func TestALocalReaderAnswersATicketByItself(t *testing.T) {

@@ -222,17 +222,23 @@ func (t *session) text(l *Layout, dst []byte) []byte {
 		if v != nil && v.setApart(part) {
 			t.changed = true
 		}
-		behind := l.leftBehind(part, nil)
-		if v != nil && v.implies(part, t.read.Arrived) && !behind {
-			continue
+		if t.carries(l, part) {
+			kept = append(kept, *part)
 		}
-		// The commit's epoch must not hide a seizure that the ticket's shows.
-		if v != nil && !behind && v.resolve(part, t.read.Arrived) {
-			t.changed = true
-		}
-		kept = append(kept, *part)
 	}
 	return board.AppendToken(dst, kept, t.read.Token, t.changed || len(kept) != len(t.parts))
+}
+
+// carries reports whether a part stays in the token. It resolves a ticket that does, if it can.
+func (t *session) carries(l *Layout, part *token.Part) bool {
+	v := l.View(part.Shard)
+	if v == nil || l.leftBehind(part, nil) {
+		return true // The epoch of a ticket's commit could hide the seizure that its own shows.
+	} else if v.implies(part, t.read.Arrived) {
+		return false
+	}
+	t.changed = v.resolve(part, t.read.Arrived) || t.changed
+	return true
 }
 
 // LongToken is the length past which a token is not tried until it has been shortened.

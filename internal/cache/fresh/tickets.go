@@ -178,6 +178,22 @@ func (v *View) resolve(part *token.Part, arrived clock.Instant) bool {
 	return f == familiar && v.Tickets.Present.Resolve(part)
 }
 
+// ResolveTickets does to a token's tickets what a read's answer would. A session that only writes then keeps few. It leaves a malformed token as it is.
+func (l *Layout) ResolveTickets(now clock.Instant, text string) string {
+	t, err := openSession(&Read{Token: []byte(text), Arrived: now})
+	defer t.close()
+	if err != nil {
+		return text
+	}
+	kept := t.parts[:0]
+	for i := range t.parts {
+		if part := &t.parts[i]; !part.IsTicket() || t.carries(l, part) {
+			kept = append(kept, *part)
+		}
+	}
+	return string(token.Append(nil, token.Compact(kept)))
+}
+
 // Question is what a shard's keepers must tell before the node can meet or judge a ticket.
 type Question struct {
 	Shard keyspace.Shard

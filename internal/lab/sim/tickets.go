@@ -96,7 +96,12 @@ func (c *client) writeWithTicket(s step, m *pgmodel.Member, keys []*pgmodel.Key)
 		return false
 	}
 	t.prepared, t.careless = w.Chance(w.setup.Tickets.Prepared), w.Chance(w.setup.Tickets.Careless)
-	t.open.Then(w.Between(0, 2*ms), func() { t.open.Ticket(t.take) })
+	t.open.Then(w.Between(0, 2*ms), func() {
+		t.open.Ticket(func(ticket token.Part) {
+			t.take(ticket)
+			t.open.Then(w.Between(0, virtual.Pick(w.Loop, ms, ms, 20*ms, 400*ms)), t.finish)
+		})
+	})
 	return true
 }
 
@@ -110,7 +115,6 @@ func (t *ticketedWrite) take(ticket token.Part) {
 		t.add(t.text)
 		t.step.end()
 	}
-	t.open.Then(w.Between(0, virtual.Pick(w.Loop, ms, ms, 20*ms, 400*ms)), t.finish)
 }
 
 // spell returns the token of a write to some keys.
@@ -200,6 +204,9 @@ func (w *World) judgeToken(q *request, answer cache.Answer) {
 	}
 }
 
+// aside returns a step that the client's own course knows nothing of.
+func (c *client) aside() step { return step{client: c, number: -1, background: true} }
+
 // shedTickets has each session that still holds a ticket read its key, and complains of the first.
 func (w *World) shedTickets() (complaint string) {
 	for _, c := range w.clients {
@@ -214,7 +221,7 @@ func (w *World) shedTickets() (complaint string) {
 			keys, complaint = append(keys, w.store.Keys[i]), "a session still holds "+c.tokens.Text()
 		}
 		if len(keys) > 0 {
-			c.read(step{client: c, number: -1, background: true}, cache.Session, virtual.Pick(w.Loop, keys...))
+			c.read(c.aside(), cache.Session, virtual.Pick(w.Loop, keys...))
 		}
 	}
 	return complaint

@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 
@@ -17,8 +18,8 @@ var (
 
 // firstShowing returns the first failure with a symptom, or nil. A flaw may show in other ways too.
 func firstShowing(s Scenario, shows symptom) *failure {
-	const seeds, batch = 3000, 20
-	for first := uint64(1); first < seeds; first += batch {
+	const batch = 20
+	for first := uint64(1); first < cmp.Or(*seedsFlag, 3000); first += batch {
 		failures, _ := sweep(s, first, batch, batch)
 		if i := slices.IndexFunc(failures, func(f failure) bool { return shows.matches(f.Violation) }); i >= 0 {
 			return &failures[i]
@@ -44,13 +45,13 @@ func TestEachFlawOfTicketsIsCaught(t *testing.T) {
 		{flaw.MergeByID, ticketsAmidLosses, staleRow},
 		{flaw.NoMessage, ticketsAmidLosses, silentLoss},
 		{flaw.ReachAhead, ticketsAmidLosses, silentLoss},
-		{flaw.EarlyFlush, ticketsAmidLosses, staleRow},
-		{flaw.MergeByEnd, preparedTickets, silentLoss},
-		{flaw.OldEnd, preparedTickets, heldTicket},
-		{flaw.ProofBeforePage, preparedTickets, silentLoss},
+		{flaw.EarlyFlush, commitDuringAProbe, staleRow},
+		{flaw.MergeByEnd, committedAgain, silentLoss},
+		{flaw.OldEnd, committedAgain, heldTicket},
+		{flaw.ProofBeforePage, committedAgainDuringARead, silentLoss},
 		{flaw.FinalPage, ticketsOfQuorums, falseLoss},
-		{flaw.PendingEpoch, movingTickets, staleRow},
-		{flaw.NoRemainder, ticketsAmidLosses, staleRow},
+		{flaw.PendingEpoch, takeAfterTheTicket, staleRow},
+		{flaw.NoRemainder, replacedByALostTicket, staleRow},
 	} {
 		t.Run(string(c.rule), func(t *testing.T) {
 			s := c.tolerating(check.Unwatched)

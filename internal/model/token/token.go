@@ -35,8 +35,8 @@ const (
 // The reasons for which Parse refuses a token.
 var (
 	ErrTooLong   = fmt.Errorf("token is longer than %d bytes; shorten the tokens of concurrent reads as they come, with FCALL_RO join", MaxBytes)
-	ErrFormat    = errors.New(`token part is of no kind that this release knows; pass on only what freshet.ticket(), freshet.token() or a read returned`)
-	ErrMalformed = errors.New("token part is malformed; pass on only what freshet.ticket(), freshet.token() or a read returned")
+	ErrFormat    = errors.New(`token part does not start with "f1.", "f2.p.", "f2.c." or "f2.m."; pass on only what freshet.ticket(), freshet.token() or a read returned`)
+	ErrMalformed = errors.New("token part is neither f1.SHARD.EPOCH.LOG.LSN[.KEY] nor a whole ticket; pass on only what freshet.ticket(), freshet.token() or a read returned")
 )
 
 // Kind says what a part asks for, and so which of its fields count.

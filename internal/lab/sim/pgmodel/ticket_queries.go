@@ -43,7 +43,7 @@ func (m *Member) TicketPage(number uint64) *ticket.Page {
 	snapshot, forgotten := m.primarysSnapshot(), m.tip().ticketLog().forgotten
 	page := &ticket.Page{Number: number, Run: m.TicketRun(), Final: snapshot.Xmin, Committed: make([]byte, ticket.PageIDs/8)}
 	for _, r := range m.log {
-		if id := r.commits; id != 0 && id.Page() == number && id >= forgotten && !slices.Contains(snapshot.Running, id) {
+		if id := r.bears; r.XID != 0 && id.Page() == number && id >= forgotten && !slices.Contains(snapshot.Running, id) {
 			page.Committed[id%ticket.PageIDs/8] |= 0x80 >> (id % 8)
 		}
 	}
