@@ -124,5 +124,8 @@ func (k *Keeper) StreamPause() time.Duration {
 	return prober.Interval
 }
 
+// StreamChoked says that the stream should be left unread until a probe has let its commits go.
+func (k *Keeper) StreamChoked() bool { return k.stream.Choked() }
+
 // Close gives the keeper's memory back. It must not be used afterwards.
 func (k *Keeper) Close() { k.stream.Close() }

@@ -109,3 +109,27 @@ func TestCommitsThatNoProbeValidatesEndTheStreamAtTheLimit(t *testing.T) {
 		t.Error("the stream goes on")
 	}
 }
+
+func TestStreamsThatHeedTheirChokingWorkOffTheirBacklogs(t *testing.T) {
+	changes := []origin.Change{{Key: "trips:" + strings.Repeat("7", 64<<10)}}
+	for _, heeds := range []bool{true, false} {
+		keepers, ended := sharing(16), false
+		// All streams bring their keys as fast as they are let, as after a pause of the node.
+		for range 2 * stream.MostLogBytes / len(keepers) / len(changes[0].Key) {
+			for _, s := range keepers {
+				at := s.samples[0].Held + 1
+				for i := range s.samples {
+					s.samples[i].Held, s.samples[i].Replayed = at, at
+				}
+				s.StreamProgress(s.now, s.streamID, []origin.Commit{{End: at, Catalog: s.Catalog(), Changes: changes}}, at)
+				ended = ended || !s.stream.Open()
+				for heeds && s.StreamChoked() {
+					s.pass(10 * time.Millisecond)
+				}
+			}
+		}
+		if ended == heeds {
+			t.Errorf("the streams heed their choking: %t, and one was ended: %t", heeds, ended)
+		}
+	}
+}

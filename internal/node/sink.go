@@ -55,7 +55,29 @@ func (s *streamSink) Progress(commits []origin.Commit, through wal.LSN) {
 	if slices.ContainsFunc(commits, func(c origin.Commit) bool { return len(c.Changes) >= bulkChanges }) {
 		s.task.Leave()
 	}
-	s.runner.do(func(now clock.Instant) { s.runner.keeper.StreamProgress(now, s.id, commits, through) })
+	choked := false
+	s.runner.do(func(now clock.Instant) {
+		s.runner.keeper.StreamProgress(now, s.id, commits, through)
+		choked = s.runner.keeper.StreamChoked()
+	})
+	if choked {
+		s.awaitRoom(s.runner.streamChoked)
+	}
+}
+
+// A choked stream looks for room every roomCheck. If no probe comes it goes on after roomPatience, since its member must hear from it.
+const roomCheck, roomPatience = 2 * time.Millisecond, 250 * time.Millisecond
+
+func (s *streamSink) awaitRoom(choked func() bool) {
+	for began := s.now(); choked() && s.now().Sub(began) < roomPatience; {
+		s.task.Wait(roomCheck)
+	}
+}
+
+func (r *runner) streamChoked() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.ctx.Err() == nil && r.keeper.StreamChoked()
 }
 
 func (s *streamSink) Catalog() *origin.Catalog { return s.runner.catalog.Load() }

@@ -50,3 +50,16 @@ func TestRestLastsThePauseUnlessAReadBeginsToWait(t *testing.T) {
 		})
 	}
 }
+
+func TestAChokedStreamWaitsForRoomButNotForEver(t *testing.T) {
+	for roomAfter, want := range map[time.Duration]time.Duration{0: 0, 10 * roomCheck: 10 * roomCheck, time.Hour: roomPatience} {
+		synctest.Test(t, func(t *testing.T) {
+			sink := &streamSink{task: make(sleeper, 1), now: func() clock.Instant { return clock.Instant(time.Now().UnixNano()) }}
+			start := time.Now()
+			sink.awaitRoom(func() bool { return time.Since(start) < roomAfter })
+			if time.Since(start) != want {
+				t.Errorf("with room after %v it waited %v, want %v", roomAfter, time.Since(start), want)
+			}
+		})
+	}
+}

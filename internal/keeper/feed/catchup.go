@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
-	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // A node whose link or processors cannot carry a shard's rows is sent only their keys, which take a twentieth of the bytes.
@@ -17,7 +17,7 @@ import (
 const (
 	// A node is behind once its oldest unapplied commit is behindAge old. It has caught up when that is under half.
 	behindAge = 600 * time.Millisecond
-	// With under leastBacklog on the way, it is the distance that makes a node late, and keys would be no quicker.
+	// With under leastBacklog to apply, it is the distance that makes a node late, and keys would be no quicker.
 	leastBacklog = 64 << 10
 )
 
@@ -29,8 +29,9 @@ type catchUp struct {
 	keysOnly bool
 }
 
-// judge takes the age of the oldest commit that the node has not applied, and the bytes that are on their way to it.
-func (c *catchUp) judge(now clock.Instant, lag time.Duration, backlog int) {
+// judge takes the age of the oldest commit that the node has not applied, and whether rows can be what holds it up.
+// They are not if its polls are answered promptly, as while it waits for a failover to end.
+func (c *catchUp) judge(now clock.Instant, lag time.Duration, laden bool) {
 	switch {
 	case lag < behindAge/2:
 		*c = catchUp{}
@@ -40,15 +41,20 @@ func (c *catchUp) judge(now clock.Instant, lag time.Duration, backlog int) {
 		}
 	default:
 		allowed := max(behindAge*3/2, c.firstLag*3/2-now.Sub(c.since))
-		c.keysOnly = c.keysOnly || (lag > allowed && backlog >= leastBacklog)
+		c.keysOnly = c.keysOnly || (lag > allowed && laden)
 	}
 }
 
-// noteProgress takes the position that a poll says is applied.
-func (f *Feed) noteProgress(now clock.Instant, n *Node, applied wal.LSN) {
-	var lag time.Duration
-	if unapplied := f.log.Between(applied, f.log.Checked); len(unapplied) > 0 && n.follows {
-		lag = now.Sub(unapplied[0].Arrived())
+// noteProgress takes a poll. The keeper that a node does not follow judges it too, since late reads turn to that one.
+func (f *Feed) noteProgress(now clock.Instant, n *Node, poll *protocol.Poll) {
+	unapplied := f.log.Between(poll.Applied, f.log.Checked)
+	if len(unapplied) == 0 || poll.Applied == 0 {
+		n.catchUp = catchUp{}
+		return
 	}
-	n.catchUp.judge(now, lag, n.unapplied.bytes)
+	backlog := 0
+	for i := 0; poll.Congested && i < len(unapplied) && backlog < leastBacklog; i++ {
+		backlog += protocol.CommitSize(unapplied[i].Commit)
+	}
+	n.catchUp.judge(now, now.Sub(unapplied[0].Arrived()), backlog >= leastBacklog)
 }

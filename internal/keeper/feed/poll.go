@@ -40,7 +40,7 @@ func (f *Feed) Polled(now clock.Instant, n *Node, poll *protocol.Poll) {
 	n.backlogged, n.opinion = poll.Backlogged, poll.Opinion
 	n.shares, n.congested = poll.Shares, poll.Congested
 	n.unapplied.release(poll.Applied)
-	f.noteProgress(now, n, poll.Applied)
+	f.noteProgress(now, n, poll)
 	n.facts, n.noted, n.scoutFrom = poll.Facts, poll.Noted, cmp.Or(poll.ScoutFrom, n.scoutFrom)
 	f.nodes.passOn(poll.Drops)
 	f.hearLineage(n, poll.Lineage)

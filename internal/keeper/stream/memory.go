@@ -33,6 +33,20 @@ func (rd *Reader) room(limit int) int {
 // overfull reports whether the keeper's logs hold more than they may even for a moment.
 func (rd *Reader) overfull() bool { return rd.room(MostLogBytes) < rd.charged }
 
+// Choked reports whether the commits that wait for a probe fill half of the log's room. Streams with a backlog bring more than all
+// of it between two probes, and must then wait. Otherwise they would shed rows that no node has had, and then be ended.
+func (rd *Reader) Choked() bool {
+	room := rd.room(LogBytes) / 2
+	if rd.log.bytes <= room {
+		return false
+	}
+	held := rd.log.Between(rd.log.Checked, rd.log.Head)
+	for i := 0; i < len(held) && room >= 0; i++ {
+		room -= held[i].size
+	}
+	return room < 0
+}
+
 // trimLog brings the log within its room. Old rows go first: a node that comes over for them is
 // told their keys, and loses those entries only. Where the keys go too, it loses all.
 func (rd *Reader) trimLog(now clock.Instant) {

@@ -136,6 +136,8 @@ func (rd *Reader) Progress(now clock.Instant, id ID, commits []origin.Commit, th
 	}
 	if rd.trimLog(now); rd.overfull() {
 		rd.Ended(now, id, errors.New("too many commits were waiting for a probe"))
+	} else if rd.Choked() {
+		rd.prober.UrgeRound(now)
 	}
 }
 

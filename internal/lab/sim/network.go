@@ -22,6 +22,8 @@ type network struct {
 	etcdWeather float64
 	// ordered keeps every message in its order, as connections that never break do.
 	ordered bool
+	// narrow has the nodes whose links take time for each row that they bring.
+	narrow map[*node]*narrowLink
 	// watch, if set, sees every message that is sent.
 	watch func(from, to placement.NodeID, message protocol.Message)
 }
@@ -68,12 +70,39 @@ func (w *World) send(from *node, toID placement.NodeID, message protocol.Message
 			delay = max(delay, to.lastArrival-w.Now())
 			to.lastArrival = w.Now() + delay
 		}
+		delay += w.network.narrow[to].take(w.Now(), &message)
 		w.After(delay+w.network.slow[path{from: from}]+w.network.slow[path{from: to}], func() {
 			if p := to.process; p != nil {
 				p.do(func() { p.receive(from.id, message) })
 			}
 		})
 	}
+}
+
+// narrowLink carries a node's messages one after another. A key takes a twentieth of a row's time.
+type narrowLink struct {
+	rowTime time.Duration
+	freeAt  virtual.Time
+}
+
+// take returns how long a message is held up by the link, which may be nil.
+func (l *narrowLink) take(now virtual.Time, message *protocol.Message) time.Duration {
+	if l == nil {
+		return 0
+	}
+	l.freeAt = max(l.freeAt, now)
+	if message.Report != nil && message.Report.Feed != nil {
+		for _, commit := range message.Report.Feed.Commits {
+			for _, change := range commit.Changes {
+				if change.Row != nil {
+					l.freeAt += l.rowTime
+				} else {
+					l.freeAt += l.rowTime / 20
+				}
+			}
+		}
+	}
+	return l.freeAt - now
 }
 
 // carry takes one leg of a query, which is lost if the path is cut.
