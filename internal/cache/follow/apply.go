@@ -163,7 +163,8 @@ func (s *Shard) applyChange(now clock.Instant, l *fresh.Layout, commit *origin.C
 	}
 
 	s.memory.Update(change.Key, func(old memory.Meta, found bool) (memory.Meta, []byte, memory.Action) {
-		live := found && s.live(l, change.Slot, []byte(change.Key), &old)
+		s.key = append(s.key[:0], change.Key...)
+		live := found && s.live(l, change.Slot, s.key, &old)
 		switch {
 		case live && old.Lower >= at:
 			return old, nil, memory.Keep // a fill got there first

@@ -32,7 +32,9 @@ type Shard struct {
 	losses
 	patches map[string]*patch
 	editor  list.Editor
-	effort  *Effort
+	// key is room for that of the change in hand.
+	key    []byte
+	effort *Effort
 	// loading is set while saved rows are being loaded. It must hear of every key, filter and table that the feed names.
 	loading *loading
 

@@ -153,10 +153,16 @@ func (m *members) Redial(member int, sent clock.Instant) {
 	})
 }
 
-// The synthetic store has no physical log and never fails over, so these lead to nothing.
+// OpenScout fails at once, since the synthetic store has no physical log.
+func (m *members) OpenScout(id keeper.ScoutID, _ int, _ origin.ScoutRequest) {
+	m.Go(func(context.Context, *reactor.Task) {
+		m.Do(func(now clock.Instant, k *keeper.Keeper) { k.ScoutEnded(now, id) })
+	})
+}
+
+// The store never fails over, so these lead to nothing.
 
 func (*members) ForceRecord(int)                                     {}
-func (*members) OpenScout(keeper.ScoutID, int, origin.ScoutRequest)  {}
 func (*members) CloseScout()                                         {}
 func (*members) LookBack(int, origin.Lookback, wal.History, wal.LSN) {}
 
