@@ -171,7 +171,7 @@ func (l *loopLink) step(input []byte) { l.stepAt(clock.Now(), input) }
 func (l *loopLink) stepAt(now clock.Instant, input []byte) {
 	s := l.connection
 	s.stripe = l.loop.Load().stripe
-	s.shedsExcess = now < s.losingUntil && reactor.AnySwamped()
+	s.shedsExcess = now < s.losingUntil && l.turnsAreSlow()
 	if s.step(now, input); s.misses > 0 {
 		l.loop.Load().sendMisses(s.server)
 	}
@@ -195,6 +195,12 @@ func (l *loopLink) stepAt(now clock.Instant, input []byte) {
 			})
 		}
 	}
+}
+
+// turnsAreSlow reports whether the link's loop is swamped, or the one that answers its misses.
+func (l *loopLink) turnsAreSlow() bool {
+	home := l.connection.server.options.Loop
+	return l.loop.Load().Swamped() || (home != nil && home.Swamped())
 }
 
 // send offers the output to the socket once. It returns how much that took, and whether it was the whole.

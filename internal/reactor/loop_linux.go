@@ -41,6 +41,8 @@ type Loop struct {
 	busy atomic.Int64
 	// swampedUntil is an instant.
 	swampedUntil atomic.Int64
+	// hasTasks is set by the first Run.
+	hasTasks atomic.Bool
 
 	// Only the loop's goroutine touches these.
 	woke, yielded, lastLong instant
@@ -112,11 +114,8 @@ func (l *Loop) Swamped() bool { return readClock() < instant(l.swampedUntil.Load
 // unparked counts the process's loops that have a processor, awake or asleep.
 var unparked atomic.Int32
 
-// anySwampedUntil is the last swampedUntil of any of them.
+// anySwampedUntil is the last swampedUntil of any loop that has tasks to let go.
 var anySwampedUntil atomic.Int64
-
-// AnySwamped reports whether one of the process's loops is.
-func AnySwamped() bool { return readClock() < instant(anySwampedUntil.Load()) }
 
 // crowded reports whether the loops have every processor.
 func (l *Loop) crowded() bool { return unparked.Load() >= l.processors }
@@ -183,7 +182,9 @@ func (l *Loop) endRound(now instant) {
 	if now-l.woke >= longRound {
 		if l.lastLong != 0 && l.woke-l.lastLong < relapseTime {
 			l.swampedUntil.Store(int64(now + reliefTime))
-			anySwampedUntil.Store(int64(now + reliefTime))
+			if l.hasTasks.Load() {
+				anySwampedUntil.Store(int64(now + reliefTime))
+			}
 		}
 		l.lastLong = now
 	}
