@@ -1,6 +1,9 @@
 package memory
 
-import "bytes"
+import (
+	"bytes"
+	"unsafe"
+)
 
 // The index is a table of one-word cells with linear probing, at the top of the main arena's
 // memory. A cell holds a record's offset in words and a tag from its key's hash, or zero. So a
@@ -23,7 +26,11 @@ func home(position uint32, slots int) int { return int(uint64(position) * uint64
 
 func (p *partition) slots() int { return int(p.slotCount.Load()) }
 
-func (p *partition) index() []cell { return p.cells[len(p.cells)-p.slots():] }
+func (p *partition) cells() []cell {
+	return unsafe.Slice((*cell)(unsafe.Pointer(unsafe.SliceData(p.memory))), p.cellCount)
+}
+
+func (p *partition) index() []cell { return p.cells()[p.cellCount-p.slots():] }
 
 // find returns the key's slot and record, or else the free slot where it would go.
 func (p *partition) find(h hash, key []byte) (slot int, at offset, found bool) {

@@ -67,7 +67,8 @@ func newPartitions(limit int64, h hasher) *Memory {
 	s.policy.exiles.init(limit)
 	pages := new(merger)
 	for i := range s.partitions {
-		s.partitions[i] = &partition{hasher: h, merger: pages, policy: &s.policy}
+		p := newPartition()
+		s.partitions[i], p.hasher, p.merger, p.policy = p, h, pages, &s.policy
 	}
 	return s
 }

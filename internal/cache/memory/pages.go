@@ -36,7 +36,7 @@ func (p *partition) enlargePages() {
 // walks of the page tables overlap, but for a local reader's one key the walk is a fifth of the hit.
 // The page may reach past the partition's end, for which only a shared mapping has room.
 func (p *partition) indexPage() []byte {
-	start := (len(p.cells)*wordBytes - 1) &^ (hugePageBytes - 1)
+	start := (p.cellCount*wordBytes - 1) &^ (hugePageBytes - 1)
 	return unsafe.Slice(&p.memory[start], hugePageBytes)
 }
 

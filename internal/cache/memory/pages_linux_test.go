@@ -69,7 +69,7 @@ func TestTheIndexPageOfASharedPartitionLiesInsideItsMapping(t *testing.T) {
 		s := NewShared(g, mapping)
 		at := func(b *byte) int { return int(uintptr(unsafe.Pointer(b)) - uintptr(unsafe.Pointer(&mapping[0]))) }
 		for _, p := range s.partitions {
-			page, last := at(&p.indexPage()[0]), at(&p.memory[len(p.cells)*wordBytes-1])
+			page, last := at(&p.indexPage()[0]), at(&p.memory[p.cellCount*wordBytes-1])
 			if page%hugePageBytes != 0 || last < page || last >= page+hugePageBytes || page+hugePageBytes > at(&p.memory[0])+partitionBytes {
 				t.Errorf("limit %d: the index ends at %d, and its page starts at %d", limit, last, page)
 			}

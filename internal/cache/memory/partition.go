@@ -24,12 +24,12 @@ type partition struct {
 
 	// The next line has all else that a hit reads.
 	memory []byte
-	// cells is memory up to the end of the index, as words. The index is its last slotCount.
-	cells []cell
+	// The index is the last slotCount of memory's first cellCount words.
+	cellCount int
 	*control
-
 	// own is the control of a partition that is not shared.
-	own    control
+	own control
+
 	misses missTable
 	hasher hasher
 	merger *merger
@@ -43,6 +43,15 @@ type partition struct {
 	// huge is how much of memory, from its start, has been given huge pages.
 	huge   int
 	closed bool
+}
+
+// newPartition returns one that starts on a cache line, as Go's small objects do whose size is a multiple of that.
+func newPartition() *partition {
+	padded := new(struct {
+		partition
+		_ [cacheLine - unsafe.Sizeof(partition{})%cacheLine]byte
+	})
+	return &padded.partition
 }
 
 // control is the part of a partition's state that a Reader in another process needs.
@@ -83,7 +92,7 @@ func (p *partition) divide(memory []byte) {
 	missesAt := len(p.memory) - sets*missSetBytes
 	indexEnd := missesAt - wholeWords(size/10)
 	p.misses = unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&p.memory[missesAt])), sets)
-	p.cells = unsafe.Slice((*cell)(unsafe.Pointer(&p.memory[0])), indexEnd/wordBytes)
+	p.cellCount = indexEnd / wordBytes
 	// No record is at offset zero, which marks a free cell.
 	p.main = newArena(wordBytes, indexEnd-minSlots*wordBytes)
 	p.probation = newArena(indexEnd, missesAt)

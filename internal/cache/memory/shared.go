@@ -58,7 +58,7 @@ func NewReader(g Geometry, mapping []byte) (*Reader, error) {
 // Aim comes before Find, and starts to fetch what that reads first. Other work in between is free.
 func (r *Reader) Aim(key []byte, g *Glimpse) {
 	g.partition, g.hash = r.memory.locate(key)
-	cells := g.partition.cells
+	cells := g.partition.cells()
 	slots := min(max(g.partition.slots(), 1), len(cells))
 	hintRead((*byte)(unsafe.Pointer(&cells[len(cells)-slots+home(g.hash.position(), slots)])), 1)
 }

@@ -96,7 +96,9 @@ func ParseGet(body []byte, get *Get) error {
 		return malformed("get")
 	}
 	id, code, wait := readFixed(body)
-	*get = Get{ID: id, Mode: read.Mode(code &^ (hasLot | hasBehalf)), Wait: wait, Key: key, Token: token}
+	// To copy a Get that has just been filled in would stall the processor.
+	*get = Get{}
+	get.ID, get.Mode, get.Wait, get.Key, get.Token = id, read.Mode(code&^(hasLot|hasBehalf)), wait, key, token
 	if code&hasBehalf != 0 {
 		end := len(token) - behalfBytes
 		if end < 0 || binary.LittleEndian.Uint32(token[end:]) == 0 {
