@@ -99,7 +99,6 @@ func (t *thread) run() error {
 	var due time.Duration
 	for !t.clients.stopped.Load() {
 		now, rate := time.Since(t.began), math.Float64frombits(t.clients.rate.Load())
-		gap := time.Duration(float64(t.cluster.Batch*t.cluster.Threads) / max(rate, 1) * float64(time.Second))
 		if rate == 0 {
 			due = now
 		}
@@ -107,10 +106,12 @@ func (t *thread) run() error {
 			if err := t.send(due, rate > 0); err != nil {
 				return err
 			}
-			due += time.Duration(t.random.ExpFloat64() * float64(gap))
+			if rate > 0 {
+				due += time.Duration(t.random.ExpFloat64() * float64(t.cluster.Batch*t.cluster.Threads) / rate * float64(time.Second))
+			}
 		}
 		timeout := 0
-		if due-now > spinWithin {
+		if rate == 0 || due-now > spinWithin {
 			timeout = 1
 		}
 		ready, err := unix.EpollWait(t.poller, events, timeout)
