@@ -120,10 +120,11 @@ type watched struct {
 	look instant
 }
 
-// foresee puts the next sweep off, if the calls that needed it have ended. With many it is not worth finding out.
-func (d *Dispatcher) foresee() {
-	const few = 64
-	if len(d.calls) <= few {
+// foresee puts the next sweep off, if the calls that needed it have ended. With many more calls than a batch has
+// replies, it is not worth finding out.
+func (d *Dispatcher) foresee(replies int) {
+	const few, perReply = 64, 32
+	if len(d.calls) <= few+perReply*replies {
 		next := never
 		for _, w := range d.calls {
 			next = min(next, w.look)

@@ -77,7 +77,7 @@ func (r *receiver) handleBatch(frames []wire.Frame) (err error) {
 	r.awaited = false
 	r.conn.window.adapt(min(r.options.Timeout, time.Second) + 2*r.conn.roundTrip)
 	r.release(r.conn, &r.ended)
-	r.foresee()
+	r.foresee(len(frames))
 	return err
 }
 
