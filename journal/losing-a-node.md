@@ -79,3 +79,18 @@ Three builds ran three times each, in turn. None gave a wrong answer, and each r
 
 So the rule would hide a throttled node, but its threshold keeps it from doing so. The threshold stays, since it is there for slow networks, which these runs did not have.
 To apply the rule also for a while after a node has been silent is the next thing to try. At 150,000 reads a second the cores were overloaded, and noise hid any difference.
+
+## What tramline-faults.yaml charges to a lost node
+
+That workload gave a `lost_s` of 0.05 to 0.18, against a target of 0.02. It counts every late read of the 10 s after the kill, so a calm time in which 1% of reads are late gives 0.1 by itself.
+
+| Measure | Result |
+| --- | --- |
+| Late reads in the 0.1 s after the kill, in tramline.yaml with fewer rows; the same at scale 0.2 | 0.003 s; 0.0006 s |
+| The whole 10 s of those runs; as long a calm time | 0.11 and 0.07; 0.04 and 0.03 |
+| Simulated: late misses that a keeper's death adds, at Tramline's rate of misses | 10, or 0.0003 s |
+| A keeper is killed under 6,000 reads a second: late in the 10 s after; before. Release 0.5, two runs | 1.5 and 2.3%; 1.2 and 6.4% |
+| The same with this release, side by side | 0.8 and 1.4%; 1.8 and 3.0% |
+
+The machine's load average was 45 to 180. The bench's later late reads came in bursts that hit all shards alike, and at other times after the kill in each run, so no keeper's hand-over explains them.
+We found no cost of the loss beyond its first 0.1 s, and no difference between the releases. Neither is ruled out below that noise. The target is therefore one for [the calm tail](tail-latency.md).

@@ -74,3 +74,14 @@ Latency counts from when a call was due, so it includes that lateness. With `--l
 With twelve, the generator alone takes about the whole of the local target, and two thirds of that for sockets. So we cannot say how much twelve clients relieve the one: their runs were not stamped.
 
 **Next** would be to find why the pacers are 2 ms late, since no change to Freshet can show below that. A read of one's own write waits for a probe, whose round trip through the proxy has a p50 of 1.0 ms and a p99 of 4.3. No attempt was aimed at that.
+
+## What stops the client
+
+`freshet bench --breakdown` now times hits from their call, beside a round trip between two sleeping threads. With fewer rows, in tmpfs and on a crowded machine, a hit's p99 was 3.1 ms and the bare one 0.5.
+For 2 s of that run, `perf` recorded the client process's system calls and context switches.
+
+**Wrong guess: nobody watches Go's poller** while the thread that left it runs a goroutine. That lasted over 1 ms only three times.
+
+The socket to the client's node went unread for over 1.2 ms 65 times, which was 8% of the time. In 17 of those, the kernel had preempted the thread that was sending or receiving, for over half of the gap.
+The longest, of 6.6 ms, began right after a write. Loopback wakes the node from within that call, so the node may have taken the sender's processor. We did not trace the node, and so cannot explain the other 48.
+A library can do little about its thread's preemption, and a node on another machine cannot cause it.

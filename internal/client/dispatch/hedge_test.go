@@ -2,8 +2,10 @@ package dispatch
 
 import (
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/edge/wire"
+	"github.com/freshet/freshet/internal/model/read"
 )
 
 func TestOnlyBigRowsThatArriveInVainUseUpHedges(t *testing.T) {
@@ -22,5 +24,37 @@ func TestOnlyBigRowsThatArriveInVainUseUpHedges(t *testing.T) {
 	}
 	if left := hedgesAfter(20, 1<<20); left != 0 {
 		t.Errorf("big rows left %d hedges", left)
+	}
+}
+
+func TestFewReadsAreHedgedWhileEveryNodeHoldsThem(t *testing.T) {
+	d := newDispatcher(Options{}.withDefaults())
+	defer d.stop()
+	receivers := attachPair(d)
+	reply := func(a attempt, text []byte) {
+		frame, _, _ := wire.Next(text)
+		if err := receivers[a.conn].handleBatch([]wire.Frame{frame}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	const reads = 10_000
+	d.now, d.heldHedges = dawn, 0
+	for range reads {
+		d.admit(&query{receiver: ignore{}, ctx: t.Context(), key: "t:1", submitted: d.now, deadline: never}, &d.failed)
+		d.leaders.forget()
+		c := d.calls[0].call
+		reply(c.attempts[0], wire.AppendPending(nil, c.attempts[0].id))
+		d.now, d.awake = d.now+20*time.Millisecond, d.awake+20*time.Millisecond
+		d.sweep(&d.failed)
+		for _, a := range c.attempts {
+			if a.conn != nil {
+				reply(a, wire.AppendPending(nil, a.id))
+				reply(a, wire.AppendAnswer(nil, &wire.Answer{ID: a.id, Status: read.Absent, Fresh: time.Second}))
+			}
+		}
+		d.collect()
+	}
+	if hedges := d.stats.Hedges; hedges == 0 || hedges > reads/50 {
+		t.Errorf("%d of %d reads were hedged", hedges, reads)
 	}
 }

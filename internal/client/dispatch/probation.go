@@ -10,7 +10,7 @@ import "time"
 //
 // So a node that has failed reads which another answered is put on probation. It gets only pings, and the reads that no better
 // node can take, until it has been prompt for a whole term. Terms are partly random, so its clients return one by one,
-// and a relapse doubles the term, so they do not keep trying it. journal/losing-a-node.md has the trials.
+// and a relapse doubles the term, so they do not keep trying it. journal/slow-nodes.md has the trials.
 const (
 	firstTerm, longestTerm = 500 * time.Millisecond, 8 * time.Second
 	// A fault within relapseWithin of a probation's end is a relapse.

@@ -130,7 +130,10 @@ func TestLookupsStayRightThroughFailoverBulkAndMove(t *testing.T) {
 func TestSessionsTravelBetweenApplications(t *testing.T) {
 	handlers := strings.Replace(ordinary, "multi_share: 0.2", "multi_share: 0.2, chain_share: 0.3", 1)
 	lag := small(handlers + "duration_s: 4, faults: [{at_s: 0, do: stream_delay, shards: [0], delay_s: 1, for_s: 4}]")
-	result := run(t, bench.Local{Driving: bench.Driving{Apps: 3}, Workload: lag})
+	result := run(t, bench.Local{Driving: bench.Driving{Apps: 3, Breakdown: true}, Workload: lag})
+	if result.Latency["hit"].Count == 0 || result.Latency["miss"].Count == 0 || result.Periods[0].Bare.Count == 0 {
+		t.Errorf("the breakdown lacks a part:\n%s", result)
+	}
 	if store := result.CPU.Store; !result.Pass || result.Latency["chain"].Count == 0 || store.Probes == 0 || store.Fills == 0 {
 		t.Errorf("got\n%s", result)
 	}
