@@ -10,7 +10,7 @@ Fairness goes by client, so a scan that shares a client with ordinary reads took
 | The node | At most 4,096 wait. They do not count against their connection's other reads. An ordinary read of the same key promotes the want at once. |
 | The guard | It goes last, and only while the bucket is three quarters full and a quarter of the fill window is free. |
 
-Ranking alone would leave the bucket empty, so that an ordinary miss waited for the next permit. That is 8 ms at a limit of 256.
+Ranking alone left the bucket empty, so an ordinary miss waited for the next permit. In the simulator, at a limit of 256, 15% of them were then late, and 0.4% are with the reserve.
 
 Six real nodes had one client with 6,000 ordinary reads a second, and a scan at five times the origin limit, for 10 s. Each row is one run on a crowded machine.
 
@@ -19,9 +19,10 @@ Six real nodes had one client with 6,000 ordinary reads a second, and a scan at 
 | Absent, for 5 s | 0 | 0.00 to 0.01 | 220 |
 | Ordinary | 840 | 0.19 | 758 |
 | **In the background** | 0 | 0.01 | 720 |
+| The same, with nodes of release 0.5 | 314 | 0.15 | 761 |
 
 **The mark.** A node of release 0.5 closes a connection whose get has an unknown bit, so a new bit would need a negotiation. A forwarded get already names a client and counts its waiting reads.
-The highest count is now the mark. An old node takes such reads for those of a separate client with a flood of misses, which it already serves last when permits are short.
+The highest count is now the mark. An old node takes such reads for those of a separate client with a flood of misses, so it answers them, and favours the others a little.
 Stock clients ask by their connection's name, which is the one setting that all of them repeat across a pool.
 
 ## Stock clients repeat a refusal

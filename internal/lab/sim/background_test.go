@@ -35,7 +35,9 @@ func TestAnOrdinaryReadDoesNotWaitBehindABackgroundReadOfItsKey(t *testing.T) {
 				return func() { (&crowdCall{world: w, began: w.Now(), missing: 1, tally: tally}).ask(key, asker) }
 			}
 			at := 2*second + time.Duration(i)*50*ms
-			w.After(at, ask(new(crowd), read.Asker{Client: 1, Background: true}))
+			for range 2 { // so that the third read does not double their number, which is news anyway
+				w.After(at, ask(new(crowd), read.Asker{Client: 1, Background: true}))
+			}
 			w.After(at+100*ms, ask(ordinary, read.Asker{Client: 2}))
 		}
 	}, &crowd{clients: 1, keys: 1, perSecond: 1500, background: true})
