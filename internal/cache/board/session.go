@@ -134,9 +134,10 @@ func (b *Board) passElsewhere(own *Record, part *token.Part, arrived clock.Insta
 	// Or the key has come from there, after a failover that this node has not heard of.
 	unheardLoss := part.Epoch < own.standing.epoch.get() && other.confirmed.get() < own.factsAt.get()
 	ok = !unheardMove && !unheardLoss && other.knows(part, arrived)
-	asks := other.asks(part)
 	// A take can come between a ticket and a write, so only a commit's epoch tells.
-	epochIsFinal := !part.IsTicket() || (part.Kind == token.Committed && asks != wal.Never)
+	resolved := part.Kind == token.Committed
+	asks := other.asks(part)
+	epochIsFinal := !part.IsTicket() || (resolved && asks != wal.Never)
 	ok = ok && (epochIsFinal || asks <= other.applied.get())
 	return asks <= other.settled.get(), ok && record.held()
 }

@@ -66,6 +66,8 @@ type Shard struct {
 	durable []sighting
 	// shown is how far the primary shows every commit.
 	shown wal.LSN
+	// ticketStamp is that of next.Tickets.Ended.
+	ticketStamp protocol.TicketStamp
 	// wantedPages and awaited are what keepers have been asked for the sake of tickets.
 	wantedPages []protocol.PageRequest
 	awaited     []awaitedCommit

@@ -19,6 +19,8 @@ const (
 	lastIDs = 4096
 	// maxAwaited is how many commits the source is asked for at a time. Past that, a proof is cheaper.
 	maxAwaited = 64
+	// noNotes is the stamp of a primary whose notes no keeper can give. No keeper's stamp is so low.
+	noNotes protocol.TicketStamp = 1
 )
 
 // followTickets begins anew on the transactions of a run, or of none. What the node knew of the last may yet spare it a page.
@@ -28,7 +30,7 @@ func (s *Shard) followTickets(run token.Incarnation) {
 		k.Previous = k.Present
 	}
 	*k = fresh.Tickets{Present: ticket.Progress{Run: run}, Previous: k.Previous, Restarts: k.Restarts + 1}
-	s.wantedPages = nil
+	s.wantedPages, s.ticketStamp = nil, 0
 }
 
 // takeTickets takes what a report of the node's own log says of tickets.
@@ -67,16 +69,17 @@ func (ks *Keepers) takeNotes(report *protocol.Report) (news bool) {
 	case report.Tickets == protocol.TicketsSupplied:
 	case report.Tickets == protocol.TicketsAbsent, !slices.ContainsFunc(ks.links, knowsTickets):
 		// Nothing can show that an earlier run's tickets are kept.
-		notes = &protocol.EndedRuns{Booted: s.incarnation.Booted}
-		stamp = notes.Stamp()
+		if stamp = noNotes; s.ticketStamp != noNotes {
+			notes = &protocol.EndedRuns{Booted: s.incarnation.Booted}
+		}
 	default:
 		return false
 	}
-	if news = stamp != held.Ended.Stamp(); news {
+	if news = stamp != s.ticketStamp; news {
 		if notes == nil || seen < held.Seen {
 			return false
 		}
-		held.Ended = notes
+		held.Ended, s.ticketStamp = notes, stamp
 		// After a failover every session that has just written brings a ticket, so their pages are asked for before any does.
 		if len(notes.Notes) > 0 {
 			done := notes.Notes[len(notes.Notes)-1].Done
@@ -127,7 +130,7 @@ func (ks *Keepers) askForPage(now clock.Instant) {
 
 // addTickets completes a poll.
 func (ks *Keepers) addTickets(k *Link, poll *protocol.Poll) {
-	poll.TicketStamp = ks.shard.next.Tickets.Ended.Stamp()
+	poll.TicketStamp = ks.shard.ticketStamp
 	if wanted := ks.shard.wantedPages; len(wanted) > 0 && k == ks.Guard {
 		poll.Page = new(wanted[0])
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/ticket"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
@@ -31,7 +32,10 @@ func TestEveryFieldHasBeenWeighedForTheBoard(t *testing.T) {
 }
 
 // jumble makes up knowledge from so few values that they often meet, whether or not a node could come by it.
-type jumble struct{ *rand.Rand }
+type jumble struct {
+	*rand.Rand
+	tickets bool
+}
 
 func (j jumble) rarely() bool                  { return j.IntN(8) == 0 }
 func (j jumble) lsn() wal.LSN                  { return wal.LSN(wal.Page - 4 + j.IntN(8)) }
@@ -99,7 +103,32 @@ func (j jumble) view(id keyspace.Shard) *View {
 		g.Current, last.History = last.name, v.History
 	}
 	g.measure()
+	if j.tickets {
+		j.progress(v)
+	}
 	return v
+}
+
+// id draws from few, two of which share a slot.
+func (j jumble) id() ticket.ID { return 1<<32 + ticket.ID(j.IntN(4)+j.IntN(2)*ticket.Slots) }
+
+func (j jumble) progress(v *View) {
+	v.Tickets = Tickets{Present: ticket.Progress{Run: v.Lineage.Current}, Restarts: j.Int()}
+	g := &v.Tickets.Present
+	if j.rarely() {
+		g.Run = token.IncarnationOf(j.booted())
+	}
+	for end := j.lsn(); end < wal.Page+4; end += wal.LSN(1 + j.IntN(2)) {
+		g.List(ticket.Commit{ID: origin.XID(j.id()), End: end, Epoch: j.epoch()/3 + 1})
+	}
+	for i := range j.IntN(4) {
+		s := &ticket.Snapshot{Xmin: 1 << 32, Xmax: j.id(), Running: []ticket.ID{j.id()}, Through: j.lsn(), Inserted: j.lsn()}
+		if j.rarely() { // More run than the board has room for.
+			s.Running = append(slices.Repeat([]ticket.ID{s.Xmin}, 100), j.id())
+		}
+		g.Saw(clock.Instant(i)*clock.Instant(time.Second), s)
+	}
+	g.Settle(v.Settled)
 }
 
 func (j jumble) layout(l *Layout, shards []*Shard) {
@@ -148,14 +177,24 @@ func (j jumble) part() token.Part {
 	}
 	if j.rarely() {
 		if p.MakeOpen(); !j.rarely() {
-			p.Position.LSN = j.lsn()
+			p.Lower(j.lsn())
+		}
+	} else if j.tickets && !j.rarely() {
+		p.Kind, p.ID, p.Position.LSN = token.Pending, j.id(), j.lsn()-4
+		if j.rarely() {
+			p.Kind, p.End = token.Committed, p.Mark()+1+wal.LSN(j.IntN(4))
 		}
 	}
 	return p
 }
 
 func TestTheBoardGivesOnlyTheAnswerOfTheFullRules(t *testing.T) {
-	j := jumble{rand.New(rand.NewPCG(1, 2))}
+	t.Run("of positions", func(t *testing.T) { compareTheBoard(t, jumble{rand.New(rand.NewPCG(1, 2)), false}, 1000) })
+	t.Run("of tickets", func(t *testing.T) { compareTheBoard(t, jumble{rand.New(rand.NewPCG(1, 2)), true}, 500) })
+}
+
+func compareTheBoard(t *testing.T, j jumble, leastWithToken int) {
+	t.Parallel()
 	var k Knowledge
 	shards := []*Shard{{}, {}, {}}
 	var plain, withToken int
@@ -198,7 +237,7 @@ func TestTheBoardGivesOnlyTheAnswerOfTheFullRules(t *testing.T) {
 			}
 		}
 	}
-	if plain < 10_000 || withToken < 1000 {
+	if plain < 10_000 || withToken < leastWithToken {
 		t.Errorf("the board answered only %d reads without a token, and %d with one", plain, withToken)
 	}
 }

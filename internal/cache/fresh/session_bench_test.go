@@ -7,6 +7,7 @@ import (
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/ticket"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -38,6 +39,29 @@ func BenchmarkSession(b *testing.B) {
 			for b.Loop() {
 				if !l.Satisfy(v, e, r, pass) {
 					b.Fatal("not served")
+				}
+			}
+		})
+	}
+}
+
+// BenchmarkOwnWrite is the board's part in a hit that brings the token of the row's own write.
+func BenchmarkOwnWrite(b *testing.B) {
+	k, s, v := usualShard()
+	v.Applied, v.Tickets.Present.Run = 0x56d17d8, v.Lineage.Current
+	v.Tickets.Present.List(ticket.Commit{ID: 0x2f4, End: 0x56d1000})
+	s.Store(&v)
+	for name, text := range map[string]string{
+		"position":        "f1.0.1.2147483651.56d1001.dHJpcHM6MTIzNDU2",
+		"pending ticket":  "f2.p.0.0.0.0.1.1.56d0e00.2f4.dHJpcHM6MTIzNDU2",
+		"resolved ticket": "f2.c.0.0.0.0.1.1.56d0e00.2f4.56d1000.dHJpcHM6MTIzNDU2",
+	} {
+		b.Run(name, func(b *testing.B) {
+			r, pass := &Read{Key: []byte("trips:123456"), Token: []byte(text), Mode: read.Session, Arrived: 2}, new(Pass)
+			meta := &memory.Meta{Lower: 0x56d1000, Upper: 0x56d1000, Timeline: 1, Generation: k.Layout().Generation}
+			for b.Loop() {
+				if _, hit := k.Board.Hit(0, meta, r, pass); !hit {
+					b.Fatal("no hit")
 				}
 			}
 		})

@@ -204,7 +204,7 @@ type Question struct {
 
 // Questions returns those that a waiting read raises.
 func (l *Layout) Questions(r *Read) (all []Question) {
-	if r.Mode == read.Bounded || len(r.Token) == 0 {
+	if r.Mode == read.Bounded || !token.HasTicket(r.Token) {
 		return nil
 	}
 	t, _ := openSession(r) // Shorten has parsed it before

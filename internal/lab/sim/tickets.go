@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -190,16 +189,12 @@ func (t *ticketedWrite) join(r *pgmodel.Record) {
 	}
 }
 
-func hasTicket(text []byte) bool {
-	return bytes.HasPrefix(text, []byte("f2.")) || bytes.Contains(text, []byte(",f2."))
-}
-
 // judgeToken checks that a node gives a ticket only in answer to one, since release 0.5's clients reject it.
 func (w *World) judgeToken(q *request, answer cache.Answer) {
-	brought := hasTicket(q.token)
+	brought := token.HasTicket(q.token)
 	if brought && q.hit {
 		w.counts.TicketHits++
-	} else if !brought && hasTicket(answer.Token) {
+	} else if !brought && token.HasTicket(answer.Token) {
 		w.checker.Failf(check.Answers, "a read with the token %q was given %q", q.token, answer.Token)
 	}
 }

@@ -1,6 +1,7 @@
 package token
 
 import (
+	"bytes"
 	"math"
 	"strconv"
 
@@ -25,6 +26,11 @@ const ticketPrefix = "f2."
 
 // ID is a transaction's id with its epoch, as pg_current_xact_id returns it. It never wraps around.
 type ID = origin.FullXID
+
+// HasTicket reports whether a token has one, without parsing it.
+func HasTicket(text []byte) bool {
+	return bytes.HasPrefix(text, []byte(ticketPrefix)) || bytes.Contains(text, []byte(","+ticketPrefix))
+}
 
 // IsTicket reports whether a part names transactions. Its Position is then only its mark.
 func (p *Part) IsTicket() bool { return p.Kind >= Pending }
