@@ -94,7 +94,7 @@ func (s *Shard) reviewLoad(now clock.Instant) *loading {
 	if l == nil || l.abandoned != "" {
 		return nil
 	}
-	if l.course != s.course() && !(flaw.On(flaw.SavedBreak) && l.caughtUp != 0) {
+	if careless := flaw.On(flaw.SavedBreak) && l.caughtUp != 0; l.course != s.course() && !careless {
 		l.startOver(s.course())
 	}
 	// A primary that has answered since the file was read has flushed all of its own log that a node can have applied.

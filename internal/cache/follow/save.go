@@ -90,8 +90,8 @@ func (sv *Saving) Pick(present *fresh.View, key []byte, meta *memory.Meta) (_ ke
 	tracked := (sv.view.Tracks(key, meta) && present.Tracks(key, meta)) || flaw.On(flaw.SavedUntracked)
 	inTime := (meta.Generation < sv.before && meta.Upper <= sv.Through) || flaw.On(flaw.SavedLate)
 	t := sv.view.Table(key)
-	namedPastLandmark := t != nil && max(t.Entries.Floor, t.Absences.Floor) > mark
-	return route.Epoch, tracked && inTime && !(namedPastLandmark && meta.Upper > mark)
+	mayDifferAtLandmark := meta.Upper > mark && t != nil && max(t.Entries.Floor, t.Absences.Floor) > mark
+	return route.Epoch, tracked && inTime && !mayDifferAtLandmark
 }
 
 // Holds reports whether a save is worth keeping, once its scan has ended. After a gap or a rewind it has few of the rows,

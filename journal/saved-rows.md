@@ -1,0 +1,81 @@
+# Saved rows
+
+## The problem
+A node kept nothing on disk, so a restart of all nodes, or of a lone one, emptied the cache. Tramline refills in 12 s at the origin limit, and a fleet of 300 million rows in ten minutes.
+With `data_dir` a node now saves its rows. The hard part is not the file, but knowing which of its rows are still true.
+
+## Two designs
+
+| | Resume at the saved place (a spike, never on main) | **Start as usual, and ask on the side** |
+| --- | --- | --- |
+| How | The node takes the file's history and position, and begins a lapse, like a frozen node that wakes. | The node starts at a keeper's head. It asks that keeper for the landmark and the keys changed since. |
+| Keepers | Unchanged | One more question, `protocol.ChangedAsk`. Those of 0.5 ignore it, and the node then copies from its peers. |
+| Until the gap is closed | No hit. After 8 s the file is given up. | Fills and the feed work as on a cold node. The gap may take a minute. |
+| A file from before a restore | `Keepers.Reported` takes a missing landmark for a rollback of the present run. That count reaches the keepers, and so every node. | It costs its own rows. |
+| A file of a later timeline | The node goes back, and counts the run as one that lost log. | The same. |
+| The slots change, or the feed skips | The file is given up. | The node asks again. |
+
+The third and fourth rows decided it. They come from reading the code, and were not provoked. A node's history, lineage and position judge tokens, and spread to other nodes. No file should reach them.
+
+## Why a loaded row is right
+Let M be the file's landmark: a position, and the stamp (end and time) of the last commit or checkpoint at or before it.
+
+**A. Each saved row was true at M** (`follow/save.go`). The place is taken outside any lapse. A row is saved only if it was in memory then (by its generation), was tracked, and had been read at or below the position that the primary had vouched for.
+So it was true at the applied position, and no cached row changed between M and there. If the feed named a whole table in that stretch, rows read past M are left out. The scan needs no pause, since whatever changes meanwhile gets a later generation or position. A rewind, a gap or a drop during the scan discards the file.
+
+**B. Two logs with one landmark have the same commits up to it.** Lapses rest on that already. Here it also has to hold across runs of the primary, where a frozen node asks for a witness too. That node needs one because it goes on from its *applied position*, with tokens and fills of the old run. A file claims nothing past M, and nothing of runs.
+A stamp is in a WAL record that exists only if this log is a physical continuation of the one that wrote it. So the rows at M are the same, whatever servers have held that log since.
+
+**C. The keeper names every key that changed after M** (`keeper/feed/changed.go`), from its own log or a scout's, with the tables of which it may lack keys. It answers only once it has read M's stamp, in its stream or from the stream's own member.
+The node takes answers only from the stream that its position is joined to and trusts, under the same facts, and all pieces from one stream.
+
+**D. From there the node notes what its feed names** (`follow/load.go`): keys, filters, and every table that loses entries. A rewind, a gap or a change of slots sends it back to C.
+
+**E. A row that nothing has named is a copy of the applied position,** and passes `RecognizeCopy`: the same database, table fingerprint and bucket epoch, no later drop, and the fence. Reads of it pass `Satisfy`, under the node's own horizon.
+
+| While the node was down | What stops a wrong row |
+| --- | --- |
+| A restore, a rollback with memory, `pg_rewind`, or a failover, to before M | The stamp is missing or another, the history lacks the position, or the primary's log is shorter. |
+| The same to after M, or a crash | Nothing needs to. The rows were true at M, and the present log's keys are named. |
+| Twins, on one timeline number | If they parted before M, only one has the stamp. If after, the served one's keys are named. Which one is served is not the file's business. |
+| `pg_resetwal`; recycled WAL | No survey or scout can read it, and the file is not used. |
+| A dump is restored; a table is rewritten; a label is renamed; `tables` or `routing` changes | The fingerprint differs. Rows that a dump only inserts are in the log. |
+| `pg_upgrade`; a database made from a template | The system's id, which includes the database's oid, differs. |
+| Writes under `wal_level = replica` | The scout names the table, since deletes lack their keys. |
+| A bucket moves, perhaps back | Its epoch differs. The rows that changed are named as well. |
+| A list or an absence changes | The scout names the keys before and after, or the table. A list is loaded whole or not at all. |
+| `freshet drop` | etcd has its count, and the node reads that before any file. A node without etcd removes the file before the command returns. |
+| A bad release, another cluster, another secret | The header differs, or does not open. |
+
+**Tokens.** A loaded row is labelled with the position at which the node caught up, on the present timeline, and never with one from the file. So a session that reads it gets what a fill at that moment would give: a position of the present run, at or past the row's commit.
+It cannot go backwards, and `LOST` is judged by the lineage, which the file never touches. In 6,000 seeds of random restarts there were 740 needless alarms in 1,000 seeds with saved rows, and 684 without, which is within their noise.
+
+**One fact of a file reaches a keeper:** where the writers from before the publication had ended. It counts only once M is found, under the same facts, and only for that answer.
+
+### What it does not cover
+- A spot check's drop is not in etcd. If all other nodes restart while one is down, that one may load rows from before the drop, until its own spot check finds them.
+- A transaction that straddles the publication can hide a write between M and the start of a node's feed. A restore to within that stretch would then go unseen. A lapse has the same limit.
+- Rows that were changed without WAL, as by editing files.
+
+## The file
+Each shard has one, of blocks under AES-GCM, with a key from HKDF over a random salt and the node's secret. The block's number is the nonce, so blocks cannot be moved between places or files.
+A node without `auth` uses the empty secret, so there is one format and no separate checksum. A lone node's peer secret is drawn at each start, so it uses the admin's.
+
+The first plan was to save nothing until the node is warm. That skipped whole periods whenever slots were moving. It is enough to leave out a shard whose own file is still being loaded.
+The first loads gave up at one failed survey, but nodes that start together can use up a member's senders, so they now ask again for 4 s.
+
+## Who saves, and how often
+Saving 2 GB every 30 s writes 5.8 TB a day. The losses below are from a model of one Tramline shard after a crash of all nodes, at the mean age of a file. Only the last design was built.
+
+| Design, for 20 nodes of 2 GB | TB a day, each | Rows kept | `lost_s` of the refill | Besides |
+| --- | --- | --- | --- | --- |
+| All save, every 30 s | 5.8 | 86% | 0.02 | It wears out a disk. |
+| A shard's two keepers save it, every 30 s | 0.6 | 86% | 0.02 | Each node then copies 1.8 GB, for 10 s at 185 MB/s, while it is cold. |
+| **All save, at 20 MB/s** | 1.7 | 64% | 0.12 | A clean stop saves anew, and keeps 99%. |
+
+Keepers alone also fail where it matters most. With two copies on 32 nodes a keeper holds a sixteenth of its shard, since slots cut across shards. Larger fleets change each row less often, so they lose less by a long period.
+
+## Figures
+All are from a crowded machine of 32 cores. No answer was wrong.
+
+@@FIGURES@@
