@@ -485,3 +485,34 @@ func TestANodeWithSavedRowsWarmsUpBesideTheLastRelease(t *testing.T) {
 	}
 	c.agrees(n)
 }
+
+// This takes the half minute until a node first saves by itself. A lone node draws its peer secret anew at each start.
+func TestALoneNodeWithSecretsKeepsItsRowsThroughACrash(t *testing.T) {
+	t.Parallel()
+	c := &saver{tier: prepare(t, solo)}
+	c.plan(1)
+	n := c.nodes[0]
+	settings := "data_dir: " + n.name + ".rows\nauth: {read: {value: r}, admin: {value: %s}}\n"
+	restart := func(secret, outcome string) {
+		t.Helper()
+		n.Kill()
+		n.settings = fmt.Sprintf(settings, secret)
+		c.startNode(n)
+		eventually(t, func() error { return complain(regexp.MustCompile(outcome).MatchString(n.LogTail()), "%s", n.LogTail()) })
+	}
+	n.settings = fmt.Sprintf(settings, "first")
+	c.startNode(n)
+	eventually(t, func() error {
+		var status admin.Status
+		err := (&node{http: "reader:r@" + n.http}).fetch("/v1/status", &status)
+		return complain(err == nil && status.Shards[0].Fresh, "the shard is not fresh (%v)", err)
+	})
+	c.shards[0].exec("UPDATE trips SET rev = 1 WHERE id < 100") // A node stores rows that were just written.
+	eventually(t, func() error {
+		c.shards[0].exec("UPDATE trips SET rev = rev + 1 WHERE id = 999")
+		_, err := os.Stat(c.file())
+		return err
+	})
+	restart("first", `loaded the saved rows" shard=0 rows=10[01] `)
+	restart("second", "under another secret")
+}

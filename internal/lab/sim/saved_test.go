@@ -140,6 +140,11 @@ func TestSavedListsAmongRandomFaults(t *testing.T) {
 	keepsPromises(t, RandomRestarts.WithLookups(), 100)
 }
 
+func TestSavedRowsAnswerTicketsAmongRandomFaults(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, RandomRestarts.WithTickets(), 100)
+}
+
 func TestSavedRowsAreNeverWrong(t *testing.T) {
 	t.Parallel()
 	for _, h := range savedHistories {
