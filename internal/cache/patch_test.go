@@ -2,6 +2,7 @@ package cache
 
 import (
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -73,5 +74,55 @@ func TestAWarmingNodeIsGivenRowsThatHaveYetToGetTheirAddedColumns(t *testing.T) 
 	c.warmer.Asked("other", protocol.Message{WarmAsk: &protocol.WarmAsk{Slots: &slots}})
 	if len(copies) != 1 || string(copies[0].Row) != `{,"a":1}` {
 		t.Errorf("got %+v", copies)
+	}
+}
+
+func TestAnAbsenceOutlastsAnAddedColumnUnlessTheRowMayHaveCome(t *testing.T) {
+	deleting := changing(125, "t:1")
+	deleting.Changes[0].Op, deleting.Changes[0].Row = origin.Delete, nil
+	inserting := changing(135, "t:1")
+	inserting.Changes[0].Op = origin.Invalidate
+	attach := func(catalog *origin.Catalog) { catalog.Tables[0].Version.Index++ }
+	for name, h := range map[string]struct {
+		change func(*lateFeed)
+		absent bool
+	}{
+		"a column alone":        {func(c *lateFeed) { c.addColumn(130, `,"a":1`); c.feed(140) }, true},
+		"and then an insert":    {func(c *lateFeed) { c.addColumn(130, `,"a":1`); c.feed(140, inserting) }, false},
+		"and then a partition":  {func(c *lateFeed) { c.addColumn(130, `,"a":1`); c.alter(135, attach); c.feed(140) }, false},
+		"after a new partition": {func(c *lateFeed) { c.alter(128, attach); c.addColumn(130, `,"a":1`); c.feed(140) }, false},
+		"with a new partition": {func(c *lateFeed) {
+			c.alter(130, func(catalog *origin.Catalog) {
+				attach(catalog)
+				v := &catalog.Tables[0].Version
+				v.Columns = append(v.Columns, origin.Column{Initial: `,"a":1`})
+			})
+			c.feed(140)
+		}, false},
+	} {
+		c, _ := twoTables()
+		c.feed(125, deleting)
+		h.change(c)
+		c.patched("t:1")
+		var answer Answer
+		if absent := c.Try(&Read{Key: []byte("t:1"), Arrived: c.now}, &answer) && answer.Status == Absent; absent != h.absent {
+			t.Errorf("%s: the row is taken to be absent: %t", name, absent)
+		}
+	}
+}
+
+type answers []Answer
+
+func (a *answers) Answer(answer Answer) { *a = append(*a, answer) }
+
+func TestAReadWaitsForTheFeedToPassAnAddedColumnAndTakesNoFill(t *testing.T) {
+	c, _ := twoTables()
+	c.feed(125)
+	c.addColumn(130, `,"a":1`)
+	var got answers
+	c.Await(c.now, &Read{Key: []byte("t:1"), Arrived: c.now}, c.now.Add(time.Second), &got)
+	c.now = c.now.Add(time.Millisecond)
+	if c.feed(140); c.wanted.Key != "" || len(got) != 1 || string(got[0].Row) != `{,"a":1}` {
+		t.Errorf("it wanted %q, and answered %+v", c.wanted.Key, got)
 	}
 }

@@ -66,6 +66,9 @@ func (s *Shard) adoptCatalog(now clock.Instant, facts *protocol.Facts) {
 			loss, why = table.Outdates(old)
 			if loss == origin.LosesColumns {
 				s.notePatch(table, old, cutoff)
+				if table.Version.Index != old.Version.Index {
+					s.dropTable(now, table.Name, origin.LosesAbsences, cutoff, "a column was added, and the key's index was rebuilt or a partition was added")
+				}
 			}
 		}
 		s.dropTable(now, table.Name, loss, cutoff, why)
@@ -110,7 +113,11 @@ func (s *Shard) dropTable(now clock.Instant, name string, loss origin.Loss, cuto
 		p.base = p.base.Raise(cutoff)
 	}
 
-	news := Loss{Table: name, OnlyAbsences: loss != origin.LosesEntries, Why: strings.Clone(why)}
+	if loss == origin.LosesColumns {
+		return // Patch brings every entry back.
+	}
+
+	news := Loss{Table: name, OnlyAbsences: loss == origin.LosesAbsences, Why: strings.Clone(why)}
 	maps.DeleteFunc(s.lostAt, func(_ Loss, at clock.Instant) bool { return now.Sub(at) > lossPause })
 	if _, goesOn := s.lostAt[news]; !goesOn || cutoff.Since != 0 {
 		s.tell(news)

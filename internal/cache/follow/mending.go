@@ -15,6 +15,5 @@ func (s *Shard) Mending(key string) bool {
 		return false
 	}
 	defer ref.Release()
-	meta := ref.Meta()
-	return !meta.Absent && !meta.TooLarge
+	return !ref.Meta().TooLarge
 }

@@ -41,7 +41,7 @@ func (s *Shard) notePatch(table, old *origin.Table, cutoff fresh.Cutoff) {
 	p.steps, p.from = append(p.steps, patchStep{cutoff.Since, table.Added(old)}), cutoff.Floor
 }
 
-// Patch adds to a key's row the columns that it lacks, if that is all that keeps it from being served.
+// Patch adds to a key's row the columns that it lacks, if that is all that keeps it from being served. An absent row lacks none.
 func (s *Shard) Patch(key string, slot keyspace.Slot) {
 	name, _ := keyspace.TableName(key)
 	p, v, l := s.patches[name], &s.next, s.knowledge.Layout()
@@ -60,18 +60,17 @@ func (s *Shard) Patch(key string, slot keyspace.Slot) {
 	}
 	ref.Release()
 	cutoff := v.Raise(p.base)
-	if was.Absent || was.TooLarge || was.Generation >= p.steps[len(p.steps)-1].before || was.Generation < cutoff.Since || was.Lower < cutoff.Floor ||
+	if was.Absent {
+		cutoff = cutoff.Raise(v.Table([]byte(key)).Absences)
+	}
+	if was.TooLarge || (was.Absent && was.Sole) || was.Generation >= p.steps[len(p.steps)-1].before || was.Generation < cutoff.Since || was.Lower < cutoff.Floor ||
 		l.Owner(slot, &was) != &s.Published || !v.History.Contains(wal.Position{Timeline: was.Timeline, LSN: was.Upper}) ||
 		fresh.FilterFloor(v.Filters, origin.HashKey([]byte(key)), was.Lower) != 0 || v.Ceilings.Drops(&was) {
 		return
 	}
-	row = row[:len(row)-len("}")]
-	for _, step := range p.steps {
-		if was.Generation < step.before {
-			row = append(row, step.members...)
-		}
+	if !was.Absent {
+		row = p.extend(row, was.Generation)
 	}
-	row = append(row, '}')
 	fits := len(row) <= origin.MaxRowBytes
 	if was.Sole {
 		row, fits = list.BuildSole(list.Row{ID: id, JSON: row})
@@ -87,4 +86,15 @@ func (s *Shard) Patch(key string, slot keyspace.Slot) {
 		}
 		return meta, row, memory.Write
 	})
+}
+
+// extend adds the columns that a row of some generation lacks.
+func (p *patch) extend(row []byte, generation memory.Generation) []byte {
+	row = row[:len(row)-len("}")]
+	for _, step := range p.steps {
+		if generation < step.before {
+			row = append(row, step.members...)
+		}
+	}
+	return append(row, '}')
 }
