@@ -177,13 +177,13 @@ groups:
             shows.
 
       - alert: FreshetShortOfMemory
-        expr: freshet_copies_that_fit < freshet_copies
+        expr: freshet_copies_that_fit < freshet_copies or (freshet_copies == 1 and on (instance) freshet_nodes{state="active"} > 1)
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} evicts rows that are being read; about {{ $value }} copies would fit"
+          summary: "{{ $labels.instance }} evicts rows that are being read, or holds their only copy"
           description: >-
-            Raise memory, or lower copies to what freshet status says.
+            Raise memory, or add nodes. If copies is not auto, set it to that and reload.
 
       - alert: FreshetFileDiffers
         expr: freshet_file_differs == 1
