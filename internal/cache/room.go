@@ -13,6 +13,7 @@ func (c *Cache) ReviewRoom(now clock.Instant, m *placement.Map) placement.Advice
 		refused := s.counts.refused.Load() + s.counts.shed.Load()
 		counts.Reads += s.counts.hits.Load() + s.counts.waited.Load() + refused
 		counts.Unserved += s.counts.fills.Load() + refused
+		counts.Copied += s.counts.copies.Load()
 	}
 	return c.room.Review(now, m, counts)
 }

@@ -20,17 +20,23 @@ const (
 	leastSample               = 32
 	// Memory is short if one read in shortAt is a return, and calm while under one in calmAt is: see memory.Returns.
 	shortAt, calmAt = 200, 800
-	// The second copy is given up only if one read in desperateAt is a return that goes to the origin or is refused.
+	// The second copy is given up only if one read in desperateAt is a return that no other node can answer.
 	desperateAt = 50
-	// Copies rise after firstPatience of calm, if the rows would then fill at most riseTo of the memory.
+	// If memory is short again within stillGrowing of a fall, the cache is warming up, and will need more than it does now.
+	// Each further fall would cost evicted rows, so the next allows for twice the need.
+	stillGrowing = 2 * time.Minute
+	// Copies rise after firstPatience of calm, if all rows that were reread within riseWindow would then fill at most riseTo of the memory.
+	// With a shorter window, a quiet night or an outage of the application would raise them, and the rows would be gone when it ended.
 	firstPatience, mostPatience = 5 * time.Minute, 48 * time.Hour
-	riseTo                      = 0.7
+	riseWindow, riseTo          = 25 * time.Hour, 0.7
+	// A cache is still warming up, which is no calm, while one read in warmingAt takes a fill or is refused.
+	warmingAt = 50
 )
 
 // Counts are a node's totals so far.
 type Counts struct {
-	// Unserved counts those of the Reads that took a fill, or were refused.
-	Reads, Unserved uint64
+	// Copied counts those of the Reads whose row another node supplied, and Unserved those that took a fill or were refused.
+	Reads, Copied, Unserved uint64
 }
 
 // Gauge watches one node's memory.
@@ -38,13 +44,15 @@ type Gauge struct {
 	Self   placement.NodeID
 	Memory *memory.Memory
 
-	// The advice is about the map of this version, which has so many copies.
+	// The advice is about the map of this version, which has these copies in force.
 	advice  placement.Advice
 	version uint64
-	copies  int
+	copies  placement.Copies
 	// The present look began at lookedAt, with these counts.
 	lookedAt, calmSince clock.Instant
 	counts              Counts
+	// fellAt is when fewer copies last came into force.
+	fellAt clock.Instant
 	// rose says that the last change of the copies was a rise, and undone counts the rises that this node has had no room for.
 	rose   bool
 	undone int
@@ -57,12 +65,15 @@ func (g *Gauge) Review(now clock.Instant, m *placement.Map, counts Counts) place
 	case m.Version != g.version || m.Plan.Now != m.Plan.Target:
 		// What was seen under another placement says little of this one.
 		g.Memory.TakeReturns()
-		if m.Copies() != g.copies {
-			g.rose = g.copies != 0 && m.Copies() > g.copies
+		if g.copies != 0 && m.Plan.Now != g.copies {
+			g.rose = m.Plan.Now > g.copies
+			if !g.rose {
+				g.fellAt = now
+			}
 		}
-		g.advice, g.version, g.copies, g.calmSince = placement.Advice{}, m.Version, m.Copies(), now
+		g.advice, g.version, g.copies, g.calmSince = placement.Advice{}, m.Version, m.Plan.Now, now
 	case looked >= longestLook, looked >= shortestLook && g.Memory.SampledReturns() >= leastSample:
-		g.advice = g.judge(now, m, Counts{counts.Reads - g.counts.Reads, counts.Unserved - g.counts.Unserved})
+		g.advice = g.judge(now, m, Counts{counts.Reads - g.counts.Reads, counts.Copied - g.counts.Copied, counts.Unserved - g.counts.Unserved})
 	default:
 		return g.advice
 	}
@@ -75,22 +86,22 @@ func (g *Gauge) judge(now clock.Instant, m *placement.Map, counts Counts) placem
 	oneIn := func(reads uint64) bool {
 		return returns.Sampled >= leastSample && uint64(returns.Reads)*reads >= counts.Reads
 	}
-	if oneIn(calmAt) {
+	if oneIn(calmAt) || counts.Unserved*warmingAt > counts.Reads {
 		g.calmSince = now
 	}
 	if oneIn(shortAt) {
 		// New rows also leave early from a memory that is full of idle ones. There the rows that are being read do fit.
 		if need := g.Memory.Need(&held, returns.Within).Read; need > 1 {
-			desperate := oneIn(desperateAt) && counts.Unserved*desperateAt >= counts.Reads
-			return g.fall(m, shareOf(&held)/need, desperate)
+			desperate := uint64(returns.Reads)*desperateAt >= counts.Reads+counts.Copied*desperateAt
+			return g.fall(now, m, shareOf(&held)/need, desperate)
 		}
 	}
 	patience := min(firstPatience<<(2*min(g.undone, 8)), mostPatience)
 	if now.Sub(g.calmSince) < patience || m.Full() {
 		return placement.Advice{}
 	}
-	share := riseTo * shareOf(&held) / max(g.Memory.Need(&held, patience).Reread, 1.0/keyspace.Slots)
-	if more := m.MostCopies(share, placement.One); more.Count(len(m.Nodes)) > g.copies {
+	share := riseTo * shareOf(&held) / max(g.Memory.Need(&held, riseWindow).Reread, 1.0/keyspace.Slots)
+	if more := m.MostCopies(share, placement.One); more.Count(len(m.Nodes)) > m.Copies() {
 		return placement.Advice{More: more}
 	}
 	return placement.Advice{}
@@ -99,12 +110,15 @@ func (g *Gauge) judge(now clock.Instant, m *placement.Map, counts Counts) placem
 // fall is the advice of a node that has room for a smaller share of the slots than it holds.
 //
 // The copies always stop at two on their way down. Two that do not fit may still do, since each holder gives the other what it has evicted.
-func (g *Gauge) fall(m *placement.Map, share float64, desperate bool) placement.Advice {
+func (g *Gauge) fall(now clock.Instant, m *placement.Map, share float64, desperate bool) placement.Advice {
 	if g.rose {
 		g.rose = false
 		g.undone++
 	}
-	switch copies := placement.Copies(g.copies); {
+	if g.fellAt != 0 && now.Sub(g.fellAt) < stillGrowing {
+		share /= 2
+	}
+	switch copies := placement.Copies(m.Copies()); {
 	case copies > placement.Pair:
 		return placement.Advice{Short: true, Fewer: min(m.MostCopies(share, placement.Pair), copies-1)}
 	case copies == placement.Pair && desperate:

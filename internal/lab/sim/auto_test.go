@@ -177,20 +177,31 @@ func TestAutoComesDownToTheCopiesThatFitAndStaysThere(t *testing.T) {
 	}
 }
 
-func TestAutoRisesAfterMinutesOfCalmWithNoRefill(t *testing.T) {
+func TestAutoRisesWithNoRefillWhenNodesAreAddedAndNotWhenTrafficPauses(t *testing.T) {
 	t.Parallel()
 	const room = 600
 	story := func(w *World) {
-		few := w.store.Keys[:room/4]
-		w.readEvenly(w.store.Keys, ms/2, 15*time.Second)
-		w.readEvenly(few, 50*ms, 4*time.Minute)
-		if copies := w.membership.view().Copies(); copies != 2 {
-			t.Errorf("it has %d copies after four minutes", copies)
+		w.network.latency = ms / 10
+		w.readEvenly(w.store.Keys, ms/2, 20*time.Second)
+		expect := func(when string, least, most int) {
+			if copies := w.membership.view().Copies(); copies < least || copies > most {
+				t.Errorf("%s it has chosen %v copies", when, w.membership.auto.chosen)
+			}
 		}
+		w.pass(7 * time.Minute)
+		expect("after a pause", 2, 2)
+
 		needless := w.countNeedlessWants()
-		w.readEvenly(few, 50*ms, 3*time.Minute)
-		if !w.membership.view().Full() || *needless > 0 {
-			t.Errorf("it chose %v, and asked a guard for %d rows that were held", w.membership.auto.chosen, *needless)
+		for range 8 {
+			w.addNode()
+		}
+		w.readEvenly(w.store.Keys, 20*ms, 4*time.Minute)
+		expect("four minutes after the nodes doubled", 2, 2)
+		w.readEvenly(w.store.Keys, 20*ms, 3*time.Minute)
+		expect("later", 3, 4)
+		// A new node copies each slot from one holder, and so lacks the few rows that this one had evicted and the other had not.
+		if fills := w.readEvenly(w.store.Keys, ms/2, 3*time.Second); *needless > len(w.store.Keys)/25 || fills > 100 {
+			t.Errorf("a guard was asked for %d rows that were held, and 6,000 reads then took %d fills", *needless, fills)
 		}
 	}
 	if violation := (Scenario{Setup: withCopies(placement.Auto, room*5/2, room), Play: story}).Run(1, nil).Violation; violation != nil {
