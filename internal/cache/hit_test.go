@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/cache/fresh"
+	"github.com/freshet/freshet/internal/cache/lineage"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -32,7 +33,7 @@ func provenCache(shards int) *Cache {
 		for id := range keyspace.Shard(shards) {
 			claims := []origin.Claim{{Bucket: keyspace.Bucket(id), Epoch: 1, Owned: true}}
 			l.Learn(id, protocol.Facts{Ownership: &origin.Ownership{Claims: claims}})
-			l.Shards[id].Store(&fresh.View{Shard: id, History: wal.History{Timeline: 1}, Horizon: 1})
+			l.Shards[id].Store(&fresh.View{Shard: id, Log: lineage.Log{History: wal.History{Timeline: 1}, Horizon: 1}})
 		}
 	})
 	return c

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache/fresh"
+	"github.com/freshet/freshet/internal/cache/lineage"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
@@ -322,7 +323,7 @@ func (s *Shard) continues(other protocol.Incarnation) bool {
 	return earlier && !s.incarnation.Undoes(other)
 }
 
-// retrace records a change of incarnation in the lineage, by which package fresh judges whether a token's
+// retrace records a change of incarnation in the lineage, by which package lineage judges whether a token's
 // position is still on the shard's log. It is given the one that the node had before.
 func (s *Shard) retrace(before protocol.Incarnation) {
 	g, now := &s.next.Lineage, s.incarnation
@@ -335,7 +336,7 @@ func (s *Shard) retrace(before protocol.Incarnation) {
 	}
 	changed = g.Heed(now.Notes, now.Heritage) || changed
 	s.lookBackAtNewRun()
-	if g.Advance(fresh.Progress{Held: now.Held, Seen: now.Seen, Unquorate: now.Unquorate, Durable: s.mostDurable, Heritage: now.Heritage, Twin: now.Twin, NextXID: now.NextXID, Idle: s.idle.Idle}); changed {
+	if g.Advance(lineage.Progress{Held: now.Held, Seen: now.Seen, Unquorate: now.Unquorate, Durable: s.mostDurable, Heritage: now.Heritage, Twin: now.Twin, NextXID: now.NextXID, Idle: s.idle.Idle}); changed {
 		s.publish()
 	}
 }

@@ -85,7 +85,7 @@ func (s *Shard) recall(now clock.Instant) {
 	}
 	if !g.Recalling() && s.accountsRead != l.RecordedSince {
 		s.accountsRead, s.recalledAt = l.RecordedSince, 0
-		g.Reread(l, s.id, s.next.Badge)
+		g.Reread(l.Accounts(s.id), s.next.Badge)
 	}
 	if !g.Recalling() {
 		return

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/freshet/freshet/internal/cache/fresh"
+	"github.com/freshet/freshet/internal/cache/lineage"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/clock"
@@ -84,7 +85,7 @@ type sighting struct {
 func NewShard(id keyspace.Shard, knowledge *fresh.Knowledge, entries *memory.Memory, effort *Effort, lose func(Loss)) *Shard {
 	s := &Shard{id: id, knowledge: knowledge, memory: entries, effort: effort, next: fresh.View{Shard: id}, slots: new(fresh.Slots)}
 	s.lose, s.lostAt, s.droppedAt = lose, map[Loss]clock.Instant{}, map[string]clock.Instant{}
-	s.next.Lineage = knowledge.Layout().Recollect(id)
+	s.next.Lineage = lineage.Recollect(knowledge.Layout().Accounts(id))
 	s.patches = map[string]*patch{}
 	s.publish()
 	return s

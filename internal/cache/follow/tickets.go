@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/freshet/freshet/internal/cache/fresh"
+	"github.com/freshet/freshet/internal/cache/lineage"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/ticket"
@@ -29,7 +30,7 @@ func (s *Shard) followTickets(run token.Incarnation) {
 	if k.Present.Run != 0 {
 		k.Previous = k.Present
 	}
-	*k = fresh.Tickets{Present: ticket.Progress{Run: run}, Previous: k.Previous, Restarts: k.Restarts + 1}
+	*k = lineage.Tickets{Present: ticket.Progress{Run: run}, Previous: k.Previous, Restarts: k.Restarts + 1}
 	s.wantedPages, s.ticketStamp = nil, 0
 }
 
@@ -94,18 +95,18 @@ func (ks *Keepers) takeNotes(report *protocol.Report) (news bool) {
 func (s *Shard) takePage(now clock.Instant, answer *protocol.PageAnswer) {
 	held, page := &s.next.Tickets, answer.Page
 	s.wantedPages = slices.DeleteFunc(s.wantedPages, func(r protocol.PageRequest) bool { return r.Number == page.Number && r.Since <= answer.Asked })
-	same := func(p fresh.Page) bool { return p.Number == page.Number }
+	same := func(p lineage.Page) bool { return p.Number == page.Number }
 	if i := slices.IndexFunc(held.Pages, same); i >= 0 && held.Pages[i].Asked >= answer.Asked {
 		return
 	}
 	page.Committed = slices.Clone(page.Committed)
 	others := slices.DeleteFunc(slices.Clone(held.Pages), same)
-	held.Pages = append(others[max(0, len(others)+1-maxPages):], fresh.Page{Page: &page, Asked: answer.Asked, Read: now})
+	held.Pages = append(others[max(0, len(others)+1-maxPages):], lineage.Page{Page: &page, Asked: answer.Asked, Read: now})
 }
 
 // wantPage reports whether a request is now the one that polls carry.
 func (s *Shard) wantPage(request protocol.PageRequest) (first bool) {
-	has := slices.ContainsFunc(s.next.Tickets.Pages, func(p fresh.Page) bool { return p.Number == request.Number && p.Asked >= request.Since })
+	has := slices.ContainsFunc(s.next.Tickets.Pages, func(p lineage.Page) bool { return p.Number == request.Number && p.Asked >= request.Since })
 	// A request that is out is left as it is. If each read made it stricter, no answer might ever do.
 	asked := slices.ContainsFunc(s.wantedPages, func(r protocol.PageRequest) bool { return r.Number == request.Number })
 	if has || asked || request.Booted != s.incarnation.Booted || len(s.wantedPages) == maxPages {

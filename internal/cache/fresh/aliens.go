@@ -24,7 +24,7 @@ func (l *Layout) noteBadge(id keyspace.Shard, facts protocol.Facts) {
 // alien reports whether a part is of another store, or of a shard that the node has yet to hear of.
 func (l *Layout) alien(part *token.Part) bool {
 	if v := l.View(part.Shard); v != nil {
-		return v.disowns(part) && v.Lineage.find(part) == nil && !v.succeeds(part)
+		return v.Disowns(part) && !v.Lineage.HasRunOf(part) && !v.Succeeds(part)
 	}
 	return part.Badge != 0 && !slices.Contains(l.badges, badge{part.Shard, part.Badge})
 }

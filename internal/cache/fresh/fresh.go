@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache/board"
+	"github.com/freshet/freshet/internal/cache/lineage"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
@@ -219,7 +220,7 @@ func (l *Layout) satisfySession(v *View, e *Evidence, r *Read, pass *Pass) bool 
 	}
 	t, err := openSession(r)
 	defer t.close()
-	if err != nil || t.meets(l, v, doubtful) {
+	if err != nil || t.meets(l, v, lineage.Doubtful) {
 		return false // Doubts or Demand says why
 	}
 	if t.settledBy(l, v, e) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/freshet/freshet/internal/cache/lineage"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/read"
@@ -16,38 +17,38 @@ import (
 // gets a token without that part. If the node cannot tell yet whether the part is lost, the read waits.
 
 // fateFor is a part's fate as far as it bears on a read from the view's shard.
-func (t *session) fateFor(l *Layout, v *View, part *token.Part) fate {
+func (t *session) fateFor(l *Layout, v *View, part *token.Part) lineage.Fate {
 	if t.seizedFrom(l, v, part) {
-		return lostIf(v.confirmed(t.read.Arrived) && !l.awaitsReceipts(part, t.read.Key, t.read.Arrived))
+		return lineage.LostIf(v.Confirmed(t.read.Arrived) && !l.awaitsReceipts(part, t.read.Key, t.read.Arrived))
 	}
 	return t.fateOnItsShard(l, v, part)
 }
 
 // fateOnItsShard is fateFor, seizures aside.
-func (t *session) fateOnItsShard(l *Layout, v *View, part *token.Part) fate {
+func (t *session) fateOnItsShard(l *Layout, v *View, part *token.Part) lineage.Fate {
 	written := l.View(part.Shard)
 	awaited := written == nil && l.awaitsAccount(part, t.read.Arrived)
 	switch {
 	case part.Open():
-		return familiar
+		return lineage.Familiar
 	case l.lostWithShard(part, t.read.Key) && t.concerns(l, part):
-		return lostIf(!awaited)
-	case awaited && t.concerns(l, part) && t.mayHaveBeenThere(l, part, doubtful):
-		return doubtful
-	case written == nil, written.disowns(part) && l.recordsRemoval(part):
-		return familiar
+		return lineage.LostIf(!awaited)
+	case awaited && t.concerns(l, part) && t.mayHaveBeenThere(l, part, lineage.Doubtful):
+		return lineage.Doubtful
+	case written == nil, written.Disowns(part) && l.recordsRemoval(part):
+		return lineage.Familiar
 	}
-	f, _ := written.judge(part, t.read.Arrived)
+	f, _ := written.Judge(part, t.read.Arrived)
 	// If the key has moved here, the answer no longer depends on hearing from the part's shard,
 	// which may have failed over before the move. Only news from after the move rules that out.
 	// A take that the node has not seen may have a higher epoch than the seizure that abandons it.
 	later := part.Epoch < l.Epoch(v.Shard) || part.Epoch > l.Epoch(part.Shard)
 	unheard := written.Shard != v.Shard && later && !flaw.On(flaw.MovedLoss) &&
-		!written.confirmed(l.View(v.Shard).FactsAt) && (!written.implies(part, t.read.Arrived) || t.unreleased(l, part))
-	if f < doubtful && !unheard || !t.concerns(l, part) || written.Shard != v.Shard && !t.mayHaveBeenThere(l, part, f) {
-		return familiar
+		!written.Confirmed(l.View(v.Shard).FactsAt) && (!written.implies(part, t.read.Arrived) || t.unreleased(l, part))
+	if f < lineage.Doubtful && !unheard || !t.concerns(l, part) || written.Shard != v.Shard && !t.mayHaveBeenThere(l, part, f) {
+		return lineage.Familiar
 	}
-	return max(f, doubtful)
+	return max(f, lineage.Doubtful)
 }
 
 // unreleased reports whether a part's shard still owned the read's key when it was last heard. The key
@@ -59,7 +60,7 @@ func (t *session) unreleased(l *Layout, part *token.Part) bool {
 }
 
 // mayHaveBeenThere reports whether the read's key may have been on another shard when a part was made there.
-func (t *session) mayHaveBeenThere(l *Layout, part *token.Part, f fate) bool {
+func (t *session) mayHaveBeenThere(l *Layout, part *token.Part, f lineage.Fate) bool {
 	bucket, err := l.Bucket(string(t.read.Key))
 	if err != nil {
 		return false
@@ -68,7 +69,7 @@ func (t *session) mayHaveBeenThere(l *Layout, part *token.Part, f fate) bool {
 	if int(part.Shard) < len(l.Facts) {
 		if claim, had := l.Facts[part.Shard].Ownership.Claim(bucket); had {
 			// The epochs of a lost log say nothing.
-			return behind || f >= doubtful || claim.Owned || claim.Epoch > part.Epoch
+			return behind || f >= lineage.Doubtful || claim.Owned || claim.Epoch > part.Epoch
 		}
 	}
 	r := l.Route(bucket)
@@ -77,14 +78,14 @@ func (t *session) mayHaveBeenThere(l *Layout, part *token.Part, f fate) bool {
 	} else if r.Epoch == origin.FirstEpoch {
 		// It has never moved, unless both shards were restored to before that. A shard that the node has not heard shows nothing.
 		undone := behind && l.Epoch(part.Shard) != 0 || t.names(part)
-		return f >= doubtful && part.Epoch > origin.FirstEpoch && undone
+		return f >= lineage.Doubtful && part.Epoch > origin.FirstEpoch && undone
 	}
 	// The log that had the take may be lost, and the move abandoned since. Later claims have then left no trace of it.
-	return behind || f >= doubtful && (len(part.Key) > 0 || part.IsTicket() || part.Epoch > origin.FirstEpoch || l.seenOf(bucket).Latest.Shard == part.Shard)
+	return behind || f >= lineage.Doubtful && (len(part.Key) > 0 || part.IsTicket() || part.Epoch > origin.FirstEpoch || l.seenOf(bucket).Latest.Shard == part.Shard)
 }
 
 // meets reports whether some part has this fate for the read, or a worse one.
-func (t *session) meets(l *Layout, v *View, f fate) bool {
+func (t *session) meets(l *Layout, v *View, f lineage.Fate) bool {
 	for i := range t.parts {
 		if t.fateFor(l, v, &t.parts[i]) >= f {
 			return true
@@ -100,14 +101,14 @@ func (l *Layout) Doubts(v *View, r *Read) bool {
 	}
 	t, _ := openSession(r) // Shorten has parsed it before
 	defer t.close()
-	return t.meets(l, v, doubtful) && (!t.meets(l, v, lost) || t.awaitsVerdict(l, v))
+	return t.meets(l, v, lineage.Doubtful) && (!t.meets(l, v, lineage.Lost) || t.awaitsVerdict(l, v))
 }
 
 // awaitsVerdict reports whether a ticket that bears on the read is in doubt. A ticket's verdict needs the primary's notes, so it can
 // come after that of a position beside it. To report the position's loss at once would report one failover twice.
 func (t *session) awaitsVerdict(l *Layout, v *View) bool {
 	for i := range t.parts {
-		if part := &t.parts[i]; part.IsTicket() && t.fateFor(l, v, part) == doubtful {
+		if part := &t.parts[i]; part.IsTicket() && t.fateFor(l, v, part) == lineage.Doubtful {
 			return true
 		}
 	}
@@ -119,7 +120,7 @@ func (t *session) forgetLost(l *Layout, v *View) (loss string) {
 	for i := len(t.parts) - 1; i >= 0; i-- {
 		part := &t.parts[i]
 		alarmist := flaw.On(flaw.Alarmist) && !part.Exact && part.Shard == v.Shard && part.Position.Timeline < v.History.Timeline
-		if t.fateFor(l, v, part) != lost && !alarmist {
+		if t.fateFor(l, v, part) != lineage.Lost && !alarmist {
 			continue
 		}
 		wholeShard := !t.names(part) || l.overlaps(t.read.Key)
@@ -138,13 +139,13 @@ func (t *session) forgetLost(l *Layout, v *View) (loss string) {
 			t.replaceLostTicket(l, i)
 		default:
 			written := l.View(part.Shard)
-			_, end := written.judge(part, t.read.Arrived)
+			_, end := written.Judge(part, t.read.Arrived)
 			// A doubt also counts as a loss. The write may then be in the log after all, and is still owed.
-			end = max(end, written.Applied, written.Lineage.progress.Held)
+			end = max(end, written.Applied, written.Lineage.Progress().Held)
 			if part.Badge != written.Badge { // Its epoch is of another set-up too.
 				part.Badge, part.Epoch = written.Badge, l.Epoch(part.Shard)
 			}
-			written.place(part, wal.Position{Timeline: written.History.Timeline, LSN: min(end, part.Place().LSN)})
+			written.Place(part, wal.Position{Timeline: written.History.Timeline, LSN: min(end, part.Place().LSN)})
 		}
 	}
 	return loss
@@ -162,7 +163,7 @@ func (t *session) replaceLostTicket(l *Layout, i int) {
 	if part.Badge != written.Badge {
 		part.Badge, part.Epoch = written.Badge, epoch
 	}
-	written.place(part, wal.Position{Timeline: written.History.Timeline, LSN: max(written.Applied, written.Lineage.progress.Held)})
+	written.Place(part, wal.Position{Timeline: written.History.Timeline, LSN: max(written.Applied, written.Lineage.Progress().Held)})
 	if later := *part; later.Epoch < epoch {
 		later.Epoch = epoch
 		t.parts = append(t.parts, later)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/freshet/freshet/internal/cache/lineage"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -30,7 +31,7 @@ func nodeOfThreeShards(memory origin.Owners, heard ...news) *Layout {
 	var k Knowledge
 	shards := []*Shard{{}, {}, {}}
 	for id, s := range shards {
-		v := &View{Shard: keyspace.Shard(id), Booted: booted, History: wal.History{System: 7, Timeline: 1}}
+		v := &View{Shard: keyspace.Shard(id), Booted: booted, Log: lineage.Log{History: wal.History{System: 7, Timeline: 1}}}
 		v.Lineage.Fork(v.History)
 		v.Lineage.Follow(protocol.Incarnation{Booted: booted, Resumed: 100})
 		s.Store(v)

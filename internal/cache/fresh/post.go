@@ -9,7 +9,6 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/ticket"
-	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
@@ -100,16 +99,12 @@ func (v *View) post(record *board.Record, old *View) {
 		return
 	}
 	g := &v.Lineage
-	runs := make([]board.Run, 0, board.MaxRuns)
-	for i := len(g.runs) - 1; i >= 0 && len(runs) < board.MaxRuns; i-- {
-		runs = append(runs, v.surviving(i))
-	}
 	record.Set(&board.State{
 		Usual:   allWeighed && !v.Bypass && len(v.Disputed) == 0,
 		Applied: v.Applied, Settled: v.Settled, Horizon: v.Horizon, Usable: v.Usable(),
 		Cutoff: v.cutoffPastFilters(), Ceilings: v.Ceilings, History: v.History,
-		NewRunAt: v.NewRunAt, FactsAt: v.FactsAt, ByPrimary: v.ByPrimary, Badge: v.Badge, Confirmed: v.confirmedAt(),
-		Mark: g.mark(), Current: g.Current, Held: g.progress.Held, Seen: g.progress.Seen, Runs: runs,
+		NewRunAt: v.NewRunAt, FactsAt: v.FactsAt, ByPrimary: v.ByPrimary, Badge: v.Badge, Confirmed: v.ConfirmedAt(),
+		Mark: g.Mark(), Current: g.Current, Held: g.Progress().Held, Seen: g.Progress().Seen, Runs: v.SurvivingRuns(),
 	})
 	v.postTickets(record, old)
 	if old == nil || !slices.Equal(v.Tables, old.Tables) {
@@ -140,30 +135,4 @@ func (v *View) cutoffPastFilters() Cutoff {
 		c.Floor = max(c.Floor, f.End)
 	}
 	return c
-}
-
-// surviving returns the stretch of a run's log in which judge finds every part familiar, and settle and place move none.
-func (v *View) surviving(i int) board.Run {
-	g := &v.Lineage
-	r := &g.runs[i]
-	end, onHistory := v.History.End(r.History.Timeline)
-	ofThisLog := onHistory && r.History.System == v.History.System && !g.upgraded(r)
-	awaited := g.unverified.ofCurrent || (g.unverified.ofEarlier && r.name != g.Current)
-	if !ofThisLog || awaited || (!g.isCurrent(i) && g.hasNamesake(i)) {
-		return board.Run{Name: r.name, Timeline: r.History.Timeline, Since: wal.Never}
-	}
-	sure := r.suspected.Min(wal.SeamAt(min(end, r.shared)))
-	wrote, kept := sure.Min(r.seam(true)), sure.Min(r.seam(false))
-	return board.Run{Name: r.name, Mark: g.markOf(r), Timeline: r.History.Timeline, Since: max(r.since, r.floor, r.RolledBack),
-		Wrote: min(wrote.Replayed, wrote.Resumed, g.recordedEnd(r.name)), Kept: min(kept.Replayed, kept.Resumed)}
-}
-
-// hasNamesake reports whether a run's server has had another database, or another history, on the same timeline.
-func (g *Lineage) hasNamesake(i int) bool {
-	for j := range g.runs {
-		if j != i && g.runs[j].name == g.runs[i].name && g.runs[j].History.Timeline == g.runs[i].History.Timeline {
-			return true
-		}
-	}
-	return false
 }

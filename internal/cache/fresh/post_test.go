@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/freshet/freshet/internal/cache/lineage"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -59,7 +60,7 @@ func (j jumble) seam() wal.Seam {
 	if at := j.lsn(); j.rarely() {
 		return wal.Seam{Replayed: at, Resumed: max(at, j.lsn())}
 	}
-	return whole
+	return wal.SeamAt(wal.Never)
 }
 
 func (j jumble) history() wal.History {
@@ -74,8 +75,9 @@ func (j jumble) history() wal.History {
 }
 
 func (j jumble) view(id keyspace.Shard) *View {
-	v := &View{Shard: id, Badge: keyspace.LeastBadge, History: j.history(), Cutoff: j.cutoff(), FactsAt: j.instant(), BootedAt: j.instant(),
-		Applied: j.lsn(), Settled: j.lsn(), Certain: j.lsn(), Horizon: j.instant(), Solo: j.rarely(), Quorum: j.rarely(), ByPrimary: j.rarely(), Bypass: j.rarely()}
+	v := &View{Shard: id, Cutoff: j.cutoff(), FactsAt: j.instant(), BootedAt: j.instant(),
+		Applied: j.lsn(), Settled: j.lsn(), Certain: j.lsn(), ByPrimary: j.rarely(), Bypass: j.rarely(),
+		Log: lineage.Log{Badge: keyspace.LeastBadge, History: j.history(), Horizon: j.instant(), Solo: j.rarely(), Quorum: j.rarely()}}
 	v.Tables = []Table{{Drop: protocol.Drop{Table: j.table()}, Entries: j.cutoff(), Absences: j.cutoff()}}
 	if j.rarely() {
 		v.NewRunAt = 1
@@ -86,23 +88,24 @@ func (j jumble) view(id keyspace.Shard) *View {
 	if j.rarely() {
 		v.Filters = []*Filtered{{End: j.lsn(), Keys: origin.NewFilter([]origin.KeyHash{origin.HashKey([]byte(j.table() + ":1"))})}}
 	}
-	g := &v.Lineage
+	account := protocol.Remains{History: v.History}
 	if j.rarely() {
-		g.NoteMark(origin.RestoreMark(j.IntN(3)))
-		g.tableRestored = j.lsn()
+		account.Marks, account.TableRestored = []origin.RestoreMark{origin.RestoreMark(j.IntN(3))}, j.lsn()
 	}
-	g.history, g.Unanimous, g.progress = v.History, j.instant(), Progress{Held: j.lsn(), Seen: j.instant()}
+	unanimous, progress := j.instant(), lineage.Progress{Held: j.lsn(), Seen: j.instant()}
 	for range 1 + j.IntN(5) {
 		r := protocol.Run{Booted: j.booted(), History: j.history(), Start: wal.SeamAt(j.lsn()), Held: j.lsn(), Wrote: j.seam(), Kept: j.seam()}
 		if j.rarely() {
 			r.UpgradedTo = 1
 		}
-		g.runs = append(g.runs, run{Run: r, name: token.IncarnationOf(r.Booted)})
+		account.Runs = append(account.Runs, r)
 	}
-	if last := &g.runs[len(g.runs)-1]; !j.rarely() {
-		g.Current, last.History = last.name, v.History
+	if last := &account.Runs[len(account.Runs)-1]; !j.rarely() {
+		account.Booted, last.History = last.Booted, v.History
 	}
-	g.measure()
+	v.Lineage = lineage.LogOf(&account).Lineage
+	v.Lineage.Unanimous = unanimous
+	v.Lineage.Advance(progress)
 	if j.tickets {
 		j.progress(v)
 	}
@@ -113,7 +116,7 @@ func (j jumble) view(id keyspace.Shard) *View {
 func (j jumble) id() ticket.ID { return 1<<32 + ticket.ID(j.IntN(4)+j.IntN(2)*ticket.Slots) }
 
 func (j jumble) progress(v *View) {
-	v.Tickets = Tickets{Present: ticket.Progress{Run: v.Lineage.Current}, Restarts: j.Int()}
+	v.Tickets = lineage.Tickets{Present: ticket.Progress{Run: v.Lineage.Current}, Restarts: j.Int()}
 	g := &v.Tickets.Present
 	if j.rarely() {
 		g.Run = token.IncarnationOf(j.booted())
@@ -245,7 +248,7 @@ func compareTheBoard(t *testing.T, j jumble, leastWithToken int) {
 // usualShard has a view under which an entry of bucket 0 and slot 0 is a hit.
 func usualShard() (*Knowledge, *Shard, View) {
 	k, s := new(Knowledge), new(Shard)
-	v := View{History: wal.History{System: 1, Timeline: 1}, Applied: 100, Horizon: 1}
+	v := View{Applied: 100, Log: lineage.Log{History: wal.History{System: 1, Timeline: 1}, Horizon: 1}}
 	v.Lineage.Fork(v.History)
 	v.Lineage.Follow(protocol.Incarnation{Booted: 1})
 	s.Store(new(v))

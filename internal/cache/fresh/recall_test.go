@@ -3,6 +3,7 @@ package fresh
 import (
 	"testing"
 
+	"github.com/freshet/freshet/internal/cache/lineage"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/token"
@@ -23,13 +24,13 @@ func recorded() protocol.Remains {
 
 // starting returns the view of a node that has read an account, and then heard of a run.
 func starting(account protocol.Remains, badge keyspace.Badge, history wal.History, current protocol.Incarnation) *View {
-	v := &View{Shard: 1, Badge: badge, Horizon: arrival, Lineage: startedAfter(account).Layout().Recollect(1)}
+	v := &View{Shard: 1, Log: lineage.Log{Badge: badge, Horizon: arrival, Lineage: lineage.Recollect(startedAfter(account).Layout().Accounts(1))}}
 	begins(history, current, current.Resumed+100)(v)
 	return v
 }
 
-func fateOf(v *View, writer origin.ServerTime, lsn wal.LSN) fate {
-	f, _ := v.judge(&token.Part{Shard: 1, Badge: oldBadge, Incarnation: token.IncarnationOf(writer), Exact: true, Position: wal.Position{Timeline: 1, LSN: lsn}}, arrival)
+func fateOf(v *View, writer origin.ServerTime, lsn wal.LSN) lineage.Fate {
+	f, _ := v.Judge(&token.Part{Shard: 1, Badge: oldBadge, Incarnation: token.IncarnationOf(writer), Exact: true, Position: wal.Position{Timeline: 1, LSN: lsn}}, arrival)
 	return f
 }
 
@@ -40,18 +41,18 @@ func TestANodeThatStartsJudgesByTheAccount(t *testing.T) {
 		history wal.History
 		current protocol.Incarnation
 		// first and second are the fates of those runs' writes at 400.
-		first, second fate
+		first, second lineage.Fate
 	}{
-		"in the same run":                    {oldBadge, original, protocol.Incarnation{Booted: secondRun, Resumed: 9000}, lost, familiar},
-		"after a restart":                    {oldBadge, original, protocol.Incarnation{Booted: thirdRun, Resumed: 9000}, lost, familiar},
-		"after a failover":                   {oldBadge, forkAt(700), protocol.Incarnation{Booted: thirdRun, Resumed: 700}, lost, familiar},
-		"after an upgrade":                   {oldBadge, upgraded, protocol.Incarnation{Booted: thirdRun, Resumed: 64 << 20}, lost, foreign},
-		"after a restore to before a set-up": {newBadge, original, protocol.Incarnation{Booted: thirdRun, Resumed: 150}, lost, lost},
-		"by a clock that is behind":          {newBadge, original, protocol.Incarnation{Booted: firstRun + 1, Resumed: 150}, lost, lost},
-		"in a new database of the same run":  {newBadge, wal.History{System: 1 + wal.SystemOf(0, 7), Timeline: 1}, protocol.Incarnation{Booted: secondRun, Resumed: 200, Held: 900}, lost, lost},
+		"in the same run":                    {oldBadge, original, protocol.Incarnation{Booted: secondRun, Resumed: 9000}, lineage.Lost, lineage.Familiar},
+		"after a restart":                    {oldBadge, original, protocol.Incarnation{Booted: thirdRun, Resumed: 9000}, lineage.Lost, lineage.Familiar},
+		"after a failover":                   {oldBadge, forkAt(700), protocol.Incarnation{Booted: thirdRun, Resumed: 700}, lineage.Lost, lineage.Familiar},
+		"after an upgrade":                   {oldBadge, upgraded, protocol.Incarnation{Booted: thirdRun, Resumed: 64 << 20}, lineage.Lost, lineage.Foreign},
+		"after a restore to before a set-up": {newBadge, original, protocol.Incarnation{Booted: thirdRun, Resumed: 150}, lineage.Lost, lineage.Lost},
+		"by a clock that is behind":          {newBadge, original, protocol.Incarnation{Booted: firstRun + 1, Resumed: 150}, lineage.Lost, lineage.Lost},
+		"in a new database of the same run":  {newBadge, wal.History{System: 1 + wal.SystemOf(0, 7), Timeline: 1}, protocol.Incarnation{Booted: secondRun, Resumed: 200, Held: 900}, lineage.Lost, lineage.Lost},
 	} {
 		v := starting(recorded(), c.badge, c.history, c.current)
-		if got := fateOf(v, firstRun, 400); got != doubtful {
+		if got := fateOf(v, firstRun, 400); got != lineage.Doubtful {
 			t.Errorf("%s: fate %d before the account is taken in", name, got)
 		}
 		v.Lineage.Recall(c.badge, c.current, 0, true)
@@ -64,7 +65,7 @@ func TestANodeThatStartsJudgesByTheAccount(t *testing.T) {
 func TestAnAccountIsNotHeldAgainstARunThatMayBeEarlier(t *testing.T) {
 	stale := protocol.Incarnation{Booted: firstRun, Resumed: 100}
 	v := starting(recorded(), oldBadge, wal.History{System: 1, Timeline: 1}, stale)
-	if v.Lineage.Recall(oldBadge, stale, 0, false); fateOf(v, secondRun, 400) != doubtful {
+	if v.Lineage.Recall(oldBadge, stale, 0, false); fateOf(v, secondRun, 400) != lineage.Doubtful {
 		t.Error("a keeper's old news of the first run decides a write of the second")
 	}
 }
@@ -72,7 +73,7 @@ func TestAnAccountIsNotHeldAgainstARunThatMayBeEarlier(t *testing.T) {
 func TestAnUpgradeOfABackupLosesWhatLiesPastItThoughTheAccountEndsBefore(t *testing.T) {
 	current := protocol.Incarnation{Booted: thirdRun, Resumed: 64 << 20}
 	v := starting(recorded(), oldBadge, wal.History{System: 2, Timeline: 1}, current)
-	if v.Lineage.Recall(oldBadge, current, 0, true); fateOf(v, secondRun, 60<<20) != lost {
+	if v.Lineage.Recall(oldBadge, current, 0, true); fateOf(v, secondRun, 60<<20) != lineage.Lost {
 		t.Error("a write that the upgraded log cannot have is passed over")
 	}
 }
@@ -81,8 +82,8 @@ func TestARunningNodeLearnsFromTheAccountOfARunThatItMissed(t *testing.T) {
 	v, current := viewOf(oldBadge), protocol.Incarnation{Booted: thirdRun, Resumed: 9000}
 	v.Horizon = arrival
 	begins(v.History, current, 9100)(v)
-	v.Lineage.Reread(startedAfter(recorded()).Layout(), 1, oldBadge)
-	if v.Lineage.Recall(oldBadge, current, 0, true); fateOf(v, firstRun, 400) != lost {
+	v.Lineage.Reread(startedAfter(recorded()).Layout().Accounts(1), oldBadge)
+	if v.Lineage.Recall(oldBadge, current, 0, true); fateOf(v, firstRun, 400) != lineage.Lost {
 		t.Error("the restore that it missed is not reported")
 	}
 }
@@ -103,43 +104,23 @@ func TestANodeThatMissedARemovalDoesNotHoldTheNextShardAgainstTheFormer(t *testi
 	}
 }
 
-func TestANodeThatStartsRemembersWhatTheRunAcknowledgedWithNoQuorum(t *testing.T) {
-	history := wal.History{System: 1, Timeline: 1}
-	running := protocol.Incarnation{Booted: 10, Held: 500}
-	account := protocol.Remains{Badge: oldBadge, History: history, Booted: 10,
-		Runs: []protocol.Run{{Booted: 10, History: history, Held: 500, Safe: 400, Wrote: whole, Kept: whole}}}
-	stored := account
-	if account.Unquorate = 400; account.SaysAsMuch(&stored) {
-		t.Error("the account would not be stored")
-	}
-	g := Lineage{recalled: []protocol.Remains{account}}
-	g.Fork(history)
-	g.Follow(running)
-	g.Recall(oldBadge, running, 0, true)
-	g.Advance(Progress{Held: 600, Durable: 300})
-	promoted := wal.History{System: 1, Timeline: 2, Forks: []wal.Position{{Timeline: 1, LSN: 300}}}
-	if g.Fork(promoted); g.runs[0].outlives(promoted) {
-		t.Error("the failover is excused as a quorum's")
-	}
-}
-
 func TestADatabaseOnOtherServersThatWereAlreadyRunningEndsTheAccountsTokens(t *testing.T) {
 	current := protocol.Incarnation{Booted: firstRun + 1, Resumed: 150}
 	v := starting(recorded(), newBadge, wal.History{System: 2, Timeline: 1}, current)
 	v.Lineage.Recall(newBadge, current, 0, true)
-	if known, unknown := fateOf(v, secondRun, 400), fateOf(v, unseenRun, 400); known != lost || unknown != lost {
+	if known, unknown := fateOf(v, secondRun, 400), fateOf(v, unseenRun, 400); known != lineage.Lost || unknown != lineage.Lost {
 		t.Errorf("a write of the account's run has fate %d, and one of a later run %d", known, unknown)
 	}
 }
 
 func TestANodeThatStartsFindsARollbackByTheAccount(t *testing.T) {
-	for answer, want := range map[wal.LSN]fate{300: lost, 600: familiar} {
+	for answer, want := range map[wal.LSN]lineage.Fate{300: lineage.Lost, 600: lineage.Familiar} {
 		current := protocol.Incarnation{Booted: secondRun, Resumed: 200, Held: 300}
 		v := starting(recorded(), oldBadge, wal.History{System: 1, Timeline: 1}, current)
 		v.Lineage.Recall(oldBadge, current, 0, false)
 		current.Held = answer
 		v.Lineage.Recall(oldBadge, current, 0, true)
-		if v.Lineage.Advance(Progress{Held: 900}); fateOf(v, secondRun, 400) != want {
+		if v.Lineage.Advance(lineage.Progress{Held: 900}); fateOf(v, secondRun, 400) != want {
 			t.Errorf("after an answer at %d, the fate is not %d", answer, want)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/freshet/freshet/internal/cache/lineage"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -16,36 +17,24 @@ import (
 	"github.com/freshet/freshet/internal/protocol"
 )
 
-// removal is the last account of a shard, and the view that judges by it.
+// removal is the last account of a shard, and the log that judges by it.
 type removal struct {
 	protocol.Remains
-	view *View
+	log *lineage.Log
 }
 
 func removalOf(r protocol.Remains) removal {
-	return removal{r, &View{Shard: r.Shard, Badge: r.Badge, History: r.History, Birthplace: r.Birthplace, Quorum: r.Quorum, Lineage: lineageOf(&r),
-		Tickets: Tickets{Ended: r.EndedRuns}}}
+	return removal{r, lineage.LogOf(&r)}
 }
 
 // remains returns the node's account of a shard, and false if it does not know what log the shard has.
 func (l *Layout) remains(id keyspace.Shard) (protocol.Remains, bool) {
 	v, ownership := l.View(id), l.Facts[id].Ownership
-	g := v.Lineage
-	g.edit()
-	r := protocol.Remains{Shard: id, Badge: v.Badge, History: v.History, Birthplace: v.Birthplace, Quorum: v.Quorum, Segment: g.segmentBytes, Notes: g.notes,
-		TableRestored: g.tableRestored, Marks: g.marks, Unquorate: max(g.progress.Unquorate, g.progress.recalled)}
-	for _, known := range g.runs {
-		r.Runs = append(r.Runs, known.Run)
-		if g.Current != 0 {
-			r.Booted = known.Booted
-		}
-	}
-	if v.hasNotes() {
-		r.EndedRuns = v.Tickets.Ended
-	}
+	r, known := v.Account()
+	r.Shard = id
 	if ownership != nil {
 		owned := ownership.Owned()
-		r.Epoch, r.Emptied = ownership.Epoch, len(owned) == 0 && v.confirmed(v.FactsAt)
+		r.Epoch, r.Emptied = ownership.Epoch, len(owned) == 0 && v.Confirmed(v.FactsAt)
 		r.Handed = r.Emptied && !slices.ContainsFunc(ownership.Claims, func(c origin.Claim) bool { return !l.takenFrom(v, c) })
 		if len(ownership.Claims) > 0 && !slices.ContainsFunc(ownership.Claims, func(c origin.Claim) bool { return !l.rowsTaken(c) }) {
 			r.Emptied, r.Handed = true, true
@@ -61,13 +50,13 @@ func (l *Layout) remains(id keyspace.Shard) (protocol.Remains, bool) {
 			r.Buckets = max(r.Buckets, table.Routing.Buckets)
 		}
 	}
-	return r, v.History.System != 0 && g.replaced == nil
+	return r, known
 }
 
 // takenFrom reports whether a shard's release has been taken up, and the shard has answered since.
 func (l *Layout) takenFrom(v *View, release origin.Claim) bool {
 	r := l.Route(release.Bucket)
-	return r != nil && r.Epoch > release.Epoch && v.confirmed(l.View(r.Shard).FactsAt)
+	return r != nil && r.Epoch > release.Epoch && v.Confirmed(l.View(r.Shard).FactsAt)
 }
 
 // rowsTaken reports whether the very rows of a release have been taken. That needs no further answer from its shard.
@@ -88,7 +77,7 @@ func (l *Layout) Present(id keyspace.Shard) (account protocol.Remains, sure bool
 	}
 	account, sure = l.remains(id)
 	account.Abandoned = nil // A silent shard may yet answer.
-	return account, sure && (account.Handed || v.confirmed(v.FactsAt))
+	return account, sure && (account.Handed || v.Confirmed(v.FactsAt))
 }
 
 // Removed returns the accounts of the shards that the node saw leave, and that cannot have come back.
@@ -154,7 +143,7 @@ func (k *Knowledge) RecallRemains(all []protocol.Remains) {
 
 // names reports whether a part names the shard by its badge, or failing that by its database.
 func (r *removal) names(part *token.Part) bool {
-	return part.Badge != 0 && part.Badge == r.Badge || part.Badge == 0 && r.view.Lineage.madeIn(r.History.System, part)
+	return part.Badge != 0 && part.Badge == r.Badge || part.Badge == 0 && r.log.Lineage.MadeIn(r.History.System, part)
 }
 
 // postdates reports whether the account is known to be of a part's shard, and later than the part. Only then
@@ -164,9 +153,9 @@ func (r *removal) names(part *token.Part) bool {
 // past its end, and with no bucket gives no token for a key.
 func (r *removal) postdates(part *token.Part) bool {
 	at, timeline := part.Position, r.History.Timeline
-	behind := at.Timeline < timeline || at.LSN < r.view.Lineage.progress.Held
+	behind := at.Timeline < timeline || at.LSN < r.log.Lineage.Progress().Held
 	hadBuckets := at.Timeline > timeline && (len(part.Key) > 0 || part.Epoch > r.Epoch)
-	ofAnotherLog := r.view.Lineage.madeIn(r.History.System, part) && (behind || hadBuckets)
+	ofAnotherLog := r.log.Lineage.MadeIn(r.History.System, part) && (behind || hadBuckets)
 	return r.Emptied && r.names(part) && (part.Epoch < r.Epoch || ofAnotherLog)
 }
 
@@ -201,6 +190,14 @@ func (l *Layout) accounts(id keyspace.Shard) iter.Seq[*removal] {
 	}
 }
 
+// Accounts returns those of the shards that have had a number, the node's own first.
+func (l *Layout) Accounts(id keyspace.Shard) (all []protocol.Remains) {
+	for r := range l.accounts(id) {
+		all = append(all, r.Remains)
+	}
+	return all
+}
+
 // accountOf returns the account of the shard that a part names, or nil.
 func (l *Layout) accountOf(part *token.Part) *removal {
 	for r := range l.accounts(part.Shard) {
@@ -227,7 +224,7 @@ func (l *Layout) recordsRemoval(part *token.Part) bool {
 // Shards that had one number in turn may know the same runs, so the accounts that name the part are asked first.
 func (l *Layout) lostWithShard(part *token.Part, key []byte) bool {
 	v := l.View(part.Shard)
-	if part.Open() || v != nil && !v.disowns(part) {
+	if part.Open() || v != nil && !v.Disowns(part) {
 		return false // It is there, and can speak for itself.
 	}
 	mayYetSpeak := v != nil && v.Badge == 0
@@ -251,9 +248,9 @@ func (l *Layout) lostWithShard(part *token.Part, key []byte) bool {
 func (l *Layout) lostInRebuilding(part *token.Part, of *removal) bool {
 	v := l.View(part.Shard)
 	for later := range l.accounts(part.Shard) {
-		if later.Name() == of.Name() || v != nil && v.Badge == later.Badge || !later.Emptied || later.view.Lineage.find(part) == nil {
+		if later.Name() == of.Name() || v != nil && v.Badge == later.Badge || !later.Emptied || !later.log.Lineage.HasRunOf(part) {
 			continue
-		} else if f, _ := later.view.judge(part, clock.Never); f >= doubtful {
+		} else if f, _ := later.log.Judge(part, clock.Never); f >= lineage.Doubtful {
 			return true
 		}
 	}
@@ -262,12 +259,12 @@ func (l *Layout) lostInRebuilding(part *token.Part, of *removal) bool {
 
 // judge is lostWithShard for one account, which may have nothing to say.
 func (r *removal) judge(l *Layout, part *token.Part, key []byte) (gone, sure bool) {
-	knows := r.view.Lineage.find(part) != nil || r.postdates(part)
+	knows := r.log.Lineage.HasRunOf(part) || r.postdates(part)
 	if !knows && !r.names(part) {
 		return false, false
 	}
-	f, _ := r.view.judge(part, clock.Never)
-	gone = knows && f >= doubtful || r.abandoned(l, part, key)
+	f, _ := r.log.Judge(part, clock.Never)
+	gone = knows && f >= lineage.Doubtful || r.abandoned(l, part, key)
 	return gone, gone || knows
 }
 
@@ -294,7 +291,7 @@ func (l *Layout) awaitsAccount(part *token.Part, arrived clock.Instant) bool {
 		return false
 	}
 	for r := range l.accounts(part.Shard) {
-		if r.Emptied && (r.names(part) || part.Badge == 0 && r.view.Lineage.find(part) != nil) {
+		if r.Emptied && (r.names(part) || part.Badge == 0 && r.log.Lineage.HasRunOf(part)) {
 			return false
 		}
 	}

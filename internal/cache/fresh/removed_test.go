@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/freshet/freshet/internal/cache/lineage"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -18,7 +19,7 @@ func TestALossIsReportedAfterItsShardHasBeenRemoved(t *testing.T) {
 	const now = clock.Instant(time.Hour)
 	sick := &View{Shard: 1}
 	begins(wal.History{System: 1, Timeline: 1}, protocol.Incarnation{Booted: firstRun, Resumed: 100}, 450)(sick)
-	sick.Lineage.Advance(Progress{Held: 450, Unquorate: wal.Never})
+	sick.Lineage.Advance(lineage.Progress{Held: 450, Unquorate: wal.Never})
 	begins(forkAt(500), protocol.Incarnation{Booted: secondRun, Resumed: 500}, 900)(sick)
 	shards := []*Shard{new(Shard), new(Shard)}
 	shards[0].Store(new(View))
@@ -86,9 +87,9 @@ func TestALossInARunThatTheNodeNeverSawOutlivesItsShard(t *testing.T) {
 		"of a failover after the last move":  {badge: ours, epoch: 3, at: wal.Position{Timeline: 3, LSN: 1000}, writer: true},
 		"of an upgrade after the last move":  {badge: ours, epoch: 3, at: gone},
 	} {
-		sick := &View{Shard: 1, Badge: ours}
+		sick := &View{Shard: 1, Log: lineage.Log{Badge: ours}}
 		begins(forkAt(500), protocol.Incarnation{Booted: secondRun, Resumed: 500}, 900)(sick)
-		noted(origin.Note{Booted: firstRun, Reach: 500})(sick)
+		sick.Lineage.Heed([]origin.Note{{Booted: firstRun, Reach: 500}, {Booted: secondRun, Began: 500}}, 0)
 		shards := []*Shard{new(Shard), new(Shard)}
 		shards[0].Store(new(View))
 		shards[1].Store(sick)
@@ -109,7 +110,7 @@ func TestALossInARunThatTheNodeNeverSawOutlivesItsShard(t *testing.T) {
 
 // sawLeave returns what a node knows that last heard of shard 1 at an epoch, and then saw it removed.
 func sawLeave(epoch keyspace.Epoch, owned bool) *Knowledge {
-	sick := &View{Shard: 1, Badge: keyspace.LeastBadge}
+	sick := &View{Shard: 1, Log: lineage.Log{Badge: keyspace.LeastBadge}}
 	begins(forkAt(500), protocol.Incarnation{Booted: secondRun, Resumed: 500}, 900)(sick)
 	shards := []*Shard{new(Shard), new(Shard)}
 	shards[0].Store(new(View))
@@ -180,9 +181,9 @@ func accountOf(badge keyspace.Badge, then ...wal.History) protocol.Remains {
 }
 
 func viewOf(badge keyspace.Badge, then ...wal.History) *View {
-	v := &View{Shard: 1, Badge: badge}
+	v := &View{Shard: 1, Log: lineage.Log{Badge: badge}}
 	begins(wal.History{System: 1, Timeline: 1}, protocol.Incarnation{Booted: firstRun, Resumed: 100}, 450)(v)
-	v.Lineage.Advance(Progress{Held: 450, Unquorate: wal.Never})
+	v.Lineage.Advance(lineage.Progress{Held: 450, Unquorate: wal.Never})
 	for _, history := range then {
 		begins(history, protocol.Incarnation{Booted: secondRun, Resumed: 500}, 900)(v)
 	}

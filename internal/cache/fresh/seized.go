@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/freshet/freshet/internal/cache/lineage"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/token"
@@ -112,10 +113,10 @@ func (l *Layout) leftBySeizure(part *token.Part, key []byte) bool {
 		return false
 	}
 	v := l.View(part.Shard)
-	if v == nil || v.Badge != 0 && v.disowns(part) {
+	if v == nil || v.Badge != 0 && v.Disowns(part) {
 		return l.leftOnRemoved(part, key)
 	}
-	if v.disowns(part) || int(part.Shard) >= len(l.seizures.below) || part.Epoch >= l.seizures.below[part.Shard] {
+	if v.Disowns(part) || int(part.Shard) >= len(l.seizures.below) || part.Epoch >= l.seizures.below[part.Shard] {
 		return false
 	}
 	bucket, known := l.bucketFor(part, key)
@@ -165,7 +166,7 @@ func (t *session) seizedFrom(l *Layout, v *View, part *token.Part) bool {
 	}
 	// The part's shard could say that it never had the bucket, but may never answer again.
 	silent := int(part.Shard) < len(l.Shards) && l.Shards[part.Shard].Heard() < v.FactsAt && v.Horizon.Sub(v.FactsAt) > protocol.Bound
-	if !silent || t.fateOnItsShard(l, v, part) != doubtful {
+	if !silent || t.fateOnItsShard(l, v, part) != lineage.Doubtful {
 		return false
 	}
 	bucket, known := l.bucketFor(part, t.read.Key)

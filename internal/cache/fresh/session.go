@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/freshet/freshet/internal/cache/board"
+	"github.com/freshet/freshet/internal/cache/lineage"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/read"
@@ -96,15 +97,15 @@ func (t *session) need(l *Layout, v *View, have wal.LSN) (need wal.LSN) {
 			if l.knowsMovesBefore(part, t.read.Arrived) || flaw.On(flaw.Epoch) {
 				continue
 			}
-		} else if f, _ := v.judge(part, t.read.Arrived); f == foreign {
+		} else if f, _ := v.Judge(part, t.read.Arrived); f == lineage.Foreign {
 			return wal.Never // any read settles it, or it would stay until its own key is read
-		} else if f != familiar {
+		} else if f != lineage.Familiar {
 			asks = wal.Never
 		} else if part.Open() && asks > max(have, v.Applied) && !v.Solo {
 			// Its position may never come. A lone primary answers any such demand with a proof, and is spared a new connection.
 			asks = wal.Never
 		} else {
-			asks = v.Reach(v.asks(part))
+			asks = v.Reach(v.Asks(part))
 		}
 		// Any read lowers an open part, or it would stay until its own key is read.
 		if asks > max(have, need) && (part.Unread() || t.concerns(l, part)) {
@@ -121,8 +122,8 @@ func (l *Layout) knowsMovesBefore(part *token.Part, arrived clock.Instant) bool 
 		return false
 	}
 	written := l.View(part.Shard)
-	f, _ := written.judge(part, arrived)
-	return f == lost || (f == familiar && (!part.IsTicket() || l.knowsMovesOf(part, written)))
+	f, _ := written.Judge(part, arrived)
+	return f == lineage.Lost || (f == lineage.Familiar && (!part.IsTicket() || l.knowsMovesOf(part, written)))
 }
 
 // demand returns the position that the read waits for, which is Never if only a new proof will do.
@@ -161,33 +162,33 @@ func (t *session) settle(l *Layout, v *View, covered wal.LSN) {
 		if part.Shard != v.Shard {
 			continue
 		}
-		f, _ := v.judge(part, t.read.Arrived)
+		f, _ := v.Judge(part, t.read.Arrived)
 		if part.Open() {
-			if f != alien && v.Lineage.Current != 0 && (f == foreign || part.Asks() > covered) {
+			if f != lineage.Alien && v.Lineage.Current != 0 && (f == lineage.Foreign || part.Asks() > covered) {
 				part.Lower(covered)
 				part.Incarnation, t.changed = v.Lineage.Current, true
 			}
 			continue
 		}
 		at := part.Position
-		if part.IsTicket() && f != foreign && !flaw.On(flaw.ProofResolves) {
+		if part.IsTicket() && f != lineage.Foreign && !flaw.On(flaw.ProofResolves) {
 			continue // Its transaction may commit after the proof.
 		} else if part.IsTicket() {
-			f = foreign
+			f = lineage.Foreign
 		}
 		if part.IsTicket() || !v.History.Contains(at) {
 			at = wal.Position{Timeline: v.History.Timeline, LSN: covered}
 		}
-		if f != familiar || part.Asks() > covered {
+		if f != lineage.Familiar || part.Asks() > covered {
 			at.LSN = min(at.LSN, covered)
 		}
-		if f == alien || f == familiar && at == part.Position || f != foreign && !t.concerns(l, part) {
+		if f == lineage.Alien || f == lineage.Familiar && at == part.Position || f != lineage.Foreign && !t.concerns(l, part) {
 			continue
 		}
 		t.changed = true
-		if f == familiar && at.Timeline == part.Position.Timeline {
+		if f == lineage.Familiar && at.Timeline == part.Position.Timeline {
 			part.Lower(at.LSN)
-		} else if v.place(part, at); at.LSN <= v.Settled && !l.leftBehind(part, nil) {
+		} else if v.Place(part, at); at.LSN <= v.Settled && !l.leftBehind(part, nil) {
 			// A node that knows no incarnation could not tell that from the part later.
 			t.parts = slices.Delete(t.parts, i, i+1)
 		}
@@ -200,7 +201,7 @@ func (t *session) remember(l *Layout, v *View, version wal.Position) {
 		return
 	}
 	seen := token.Part{Shard: v.Shard, Badge: v.Badge, Epoch: l.Epoch(v.Shard), Key: t.spelling()}
-	v.place(&seen, version)
+	v.Place(&seen, version)
 	if !board.Remembers(t.parts, &seen, version.LSN) {
 		t.parts, t.changed = append(t.parts, seen), true
 	}
@@ -219,7 +220,7 @@ func (t *session) text(l *Layout, dst []byte) []byte {
 			continue
 		}
 		v := l.View(part.Shard)
-		if v != nil && v.setApart(part) {
+		if v != nil && v.SetApart(part) {
 			t.changed = true
 		}
 		if t.carries(l, part) {
@@ -237,8 +238,22 @@ func (t *session) carries(l *Layout, part *token.Part) bool {
 	} else if v.implies(part, t.read.Arrived) {
 		return false
 	}
-	t.changed = v.resolve(part, t.read.Arrived) || t.changed
+	t.changed = v.Resolve(part, t.read.Arrived) || t.changed
 	return true
+}
+
+// implies reports whether the staleness bound asks for all that a part does.
+func (v *View) implies(part *token.Part, arrived clock.Instant) bool {
+	if v.Asks(part) > v.Settled {
+		return false
+	}
+	f, _ := v.Judge(part, arrived)
+	if f != lineage.Foreign {
+		return f == lineage.Familiar
+	}
+	// An unknown incarnation may be a later one.
+	_, onHistory := v.History.End(part.Position.Timeline)
+	return onHistory && v.Lineage.Unanimous >= arrived
 }
 
 // LongToken is the length past which a token is not tried until it has been shortened.

@@ -3,6 +3,7 @@ package fresh
 import (
 	"testing"
 
+	"github.com/freshet/freshet/internal/cache/lineage"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -16,7 +17,7 @@ func BenchmarkSession(b *testing.B) {
 	l := new(Layout)
 	l.Resize([]*Shard{{}, {}, {}, {}})
 	for id := range keyspace.Shard(len(l.Shards)) {
-		v := &View{Shard: id, History: wal.History{System: 1, Timeline: 1}, Applied: 0x56d17d8, Settled: 0x5000000, Horizon: 1e9, Quorum: true}
+		v := &View{Shard: id, Applied: 0x56d17d8, Settled: 0x5000000, Log: lineage.Log{History: wal.History{System: 1, Timeline: 1}, Horizon: 1e9, Quorum: true}}
 		v.Lineage.Fork(v.History)
 		v.Lineage.Follow(protocol.Incarnation{Booted: 1})
 		l.Shards[id].Store(v)

@@ -1,159 +1,28 @@
 package fresh
 
 import (
-	"slices"
-
+	"github.com/freshet/freshet/internal/cache/lineage"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/read"
-	"github.com/freshet/freshet/internal/model/ticket"
 	"github.com/freshet/freshet/internal/model/token"
-	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
-// A ticket names a transaction, where other parts name a position. So the node first finds a position by which that had ended,
-// from the feed's list of commits or from the primary's snapshots. From there on a ticket is treated as any part is.
-// Until then only a proof newer than the read answers it, and it stays as it is, since the transaction may commit after that proof.
+// A ticket names a transaction, where other parts name a position. So the node first finds a position by which that had ended:
+// see lineage.Log.Asks. From there on a ticket is treated as any part is. Until then only a proof newer than the read
+// answers it, and it stays as it is, since the transaction may commit after that proof.
 
-// Unlisted is what a read waits for while the node knows no end of a ticket's transaction. It lies beyond any log.
-// Unlike Never it says that the feed is worth waiting for, and that the ticket is of the primary that the node follows.
-const Unlisted = wal.Never - 1
-
-// Tickets is what a node knows of one shard's.
-type Tickets struct {
-	// Present is of the run that the node follows, and Previous of the one before.
-	Present, Previous ticket.Progress
-	// Restarts counts the times that Present began anew.
-	Restarts int
-	// Ended has the present primary's notes of earlier runs, or is nil until they come. They still held at some time after Seen.
-	Ended *protocol.EndedRuns
-	Seen  clock.Instant
-	// Pages are that primary's.
-	Pages []Page
-	// Epoch is that of the facts under which the feed was applied.
-	Epoch keyspace.Epoch
-}
-
-// Page is a page of statuses that was read between two instants.
-type Page struct {
-	*ticket.Page
-	Asked, Read clock.Instant
-}
-
-// Page returns the one that has an id, or the zero Page.
-func (k *Tickets) Page(id ticket.ID) Page {
-	if i := slices.IndexFunc(k.Pages, func(p Page) bool { return p.Has(id) }); i >= 0 {
-		return k.Pages[i]
-	}
-	return Page{Page: k.Ended.Page(id)}
-}
-
-// ofPresentRun reports whether a ticket is of the run whose transactions the node is following.
-func (v *View) ofPresentRun(part *token.Part) bool {
-	return part.Incarnation == v.Lineage.Current && part.Incarnation == v.Tickets.Present.Run
-}
-
-// hasNotes reports whether Tickets.Ended is of the primary that the node follows.
-func (v *View) hasNotes() bool {
-	return v.Tickets.Ended != nil && token.IncarnationOf(v.Tickets.Ended.Booted) == v.Lineage.Current
-}
-
-// endInOwnRun returns where the log of an earlier run had a ticket's transaction end, if the database is known to have that much. Otherwise it returns Never.
-func (v *View) endInOwnRun(part *token.Part) wal.LSN {
-	end := wal.Never
-	if part.Kind == token.Committed {
-		end = part.End
-	} else if part.Incarnation == v.Tickets.Previous.Run {
-		end = v.Tickets.Previous.End(part)
-	}
-	if v.hasNotes() && ticket.Reaches(part, v.Tickets.Ended.Notes, end) {
-		return end
-	}
-	return wal.Never
-}
-
-// asks returns how far a read must reflect the log for a part that is familiar.
-func (v *View) asks(part *token.Part) wal.LSN {
-	if !part.IsTicket() {
-		return part.Asks()
-	}
-	end := wal.Never
-	if v.Tickets.Present.Run == v.Lineage.Current {
-		end = v.Tickets.Present.End(part)
-	}
-	if part.Incarnation != v.Lineage.Current {
-		return min(end, v.endInOwnRun(part))
-	}
-	return min(end, Unlisted)
-}
-
-// verdict judges a ticket of an earlier run, once the node has the notes.
-func (v *View) verdict(part *token.Part) (ticket.Verdict, Page) {
-	if v.endInOwnRun(part) != wal.Never {
-		return ticket.Kept, Page{}
-	}
-	notes := v.Tickets.Ended.Notes
-	if verdict := ticket.Judge(part, notes, nil); verdict != ticket.NeedsPage {
-		return verdict, Page{}
-	}
-	page := v.Tickets.Page(part.ID)
-	return ticket.Judge(part, notes, page.Page), page
-}
-
-// judgeEnded is judge for a ticket of another run than the present one. Nothing is inferred: only the database's word keeps it.
-func (v *View) judgeEnded(part *token.Part, arrived clock.Instant) fate {
-	g := &v.Lineage
-	if v.disowns(part) {
-		f, _ := v.infer(part, arrived)
-		return f
-	} else if !v.hasNotes() {
-		return doubtful
-	}
-	gone := lostIf(v.confirmed(arrived) && v.Tickets.Seen >= arrived)
-	verdict, page := v.verdict(part)
-	switch {
-	case g.hasReplaced(part), !v.isOwnDatabase(part), verdict == ticket.Lost:
-		return gone
-	case verdict == ticket.Kept:
-		return familiar
-	case verdict == ticket.Unfinished && page.Asked >= arrived:
-		return gone
-	}
-	return doubtful
-}
-
-// hasReplaced reports whether the node has seen a dump restored over what a part stands for. The notes may not show that yet.
-func (g *Lineage) hasReplaced(part *token.Part) bool {
-	r := g.find(part)
-	return part.Position.LSN < g.floor() || (r != nil && part.Position.LSN < r.floor)
-}
-
-// isOwnDatabase reports whether a ticket was given in the database that has the notes, or in one that was upgraded to it.
-// Another database of the same server shares the run's name and the statuses.
-func (v *View) isOwnDatabase(part *token.Part) bool {
-	g := &v.Lineage
-	n := g.noteOf(part.Incarnation)
-	return !g.namesDatabase(part) || g.madeIn(v.History.System, part) || (n >= 0 && g.notes[n].Upgraded)
-}
-
-// pastItsLog reports whether the present primary has less log than it must have had when it gave a writer's part.
-// A ticket's mark need not be flushed before its commit is.
-func (v *View) pastItsLog(part *token.Part) bool {
-	held := v.Lineage.progress.Held
-	if part.IsTicket() {
-		return part.End > held || part.Mark() > max(held, v.Tickets.Present.Inserted)
-	}
-	return part.Asks() > held
-}
+// Unlisted is what a read waits for while the node knows no end of a ticket's transaction.
+const Unlisted = lineage.Unlisted
 
 // knowsMovesOf reports whether the node has heard of every bucket that a familiar ticket's transaction can have written to.
 // The epoch of a pending ticket does not tell, since a take can come between the ticket and a write.
 func (l *Layout) knowsMovesOf(part *token.Part, written *View) bool {
-	epochIsFinal := (part.Kind == token.Committed || flaw.On(flaw.PendingEpoch)) && written.ofPresentRun(part)
-	return epochIsFinal || (written.asks(part) <= written.Applied && written.Tickets.Epoch <= l.Epoch(part.Shard))
+	epochIsFinal := (part.Kind == token.Committed || flaw.On(flaw.PendingEpoch)) && written.OfPresentRun(part)
+	return epochIsFinal || (written.Asks(part) <= written.Applied && written.Tickets.Epoch <= l.Epoch(part.Shard))
 }
 
 // provedSince returns how new a proof must be to answer all of the token's parts.
@@ -161,21 +30,11 @@ func (t *session) provedSince(l *Layout) clock.Instant {
 	since := t.read.Arrived
 	for i := range t.parts {
 		part := &t.parts[i]
-		if v := l.View(part.Shard); part.IsTicket() && v != nil && v.hasNotes() && part.Incarnation != v.Lineage.Current {
-			_, page := v.verdict(part)
-			since = ticket.ProofSince(since, page.Read)
+		if v := l.View(part.Shard); part.IsTicket() && v != nil {
+			since = v.ProofSince(part, since)
 		}
 	}
 	return since
-}
-
-// resolve adds its commit's end to a ticket, and reports whether it could.
-func (v *View) resolve(part *token.Part, arrived clock.Instant) bool {
-	if part.Kind != token.Pending || !v.ofPresentRun(part) {
-		return false
-	}
-	f, _ := v.judge(part, arrived)
-	return f == familiar && v.Tickets.Present.Resolve(part)
 }
 
 // ResolveTickets does to a token's tickets what a read's answer would. A session that only writes then keeps few. It leaves a malformed token as it is.
@@ -212,30 +71,16 @@ func (l *Layout) Questions(r *Read) (all []Question) {
 	for i := range t.parts {
 		part := &t.parts[i]
 		v := l.View(part.Shard)
-		if !part.IsTicket() || v == nil || v.disowns(part) {
+		if !part.IsTicket() || v == nil || v.Disowns(part) {
 			continue
 		}
 		if part.Incarnation == v.Lineage.Current {
-			if v.asks(part) == Unlisted && t.concerns(l, part) {
+			if v.Asks(part) == Unlisted && t.concerns(l, part) {
 				all = append(all, Question{Shard: part.Shard, Commit: origin.XID(part.ID)})
 			}
-		} else if request := v.pageFor(part, r.Arrived); request != nil {
+		} else if request := v.PageFor(part, r.Arrived); request != nil {
 			all = append(all, Question{Shard: part.Shard, Page: request})
 		}
 	}
 	return all
-}
-
-// pageFor returns the request for the page that the verdict on a ticket of an earlier run awaits, or nil.
-func (v *View) pageFor(part *token.Part, arrived clock.Instant) *protocol.PageRequest {
-	if !v.hasNotes() {
-		return nil
-	}
-	switch verdict, page := v.verdict(part); {
-	case verdict == ticket.NeedsPage:
-		return &protocol.PageRequest{Booted: v.Tickets.Ended.Booted, Number: part.ID.Page()}
-	case verdict == ticket.Unfinished && page.Asked < arrived:
-		return &protocol.PageRequest{Booted: v.Tickets.Ended.Booted, Number: part.ID.Page(), Since: arrived}
-	}
-	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/freshet/freshet/internal/cache/lineage"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/token"
@@ -63,8 +64,8 @@ func (s *UnknownParts) shed(l *Layout, parts []token.Part, arrived clock.Instant
 			// Another store's own nodes will shed its parts.
 			return !l.alien(&part) && !l.lostWithShard(&part, nil) && !l.awaitsAccount(&part, arrived)
 		}
-		f, _ := v.judge(&part, arrived)
-		return f == foreign
+		f, _ := v.Judge(&part, arrived)
+		return f == lineage.Foreign
 	}
 	if !slices.ContainsFunc(parts, unknown) {
 		return parts

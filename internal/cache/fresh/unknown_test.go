@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/freshet/freshet/internal/cache/lineage"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // The node started after the primary's restart, so it does not know the run that the part names.
@@ -27,7 +29,10 @@ func TestAnUnknownPartStaysWhileAFailoverCouldDiscardIt(t *testing.T) {
 		var k Knowledge
 		shard := new(Shard)
 		l := k.Change(func(l *Layout) { l.Resize([]*Shard{shard}) })
-		shard.Store(&View{Badge: keyspace.LeastBadge, History: wal.History{System: 7, Timeline: 1}, Settled: test.settled, Lineage: Lineage{start: wal.SeamAt(200), Unanimous: first}})
+		v := &View{Settled: test.settled, Log: lineage.Log{Badge: keyspace.LeastBadge}}
+		begins(wal.History{System: 7, Timeline: 1}, protocol.Incarnation{Booted: unseenRun, Resumed: 200}, 200)(v)
+		v.Lineage.Unanimous = first
+		shard.Store(v)
 		part := token.Part{Incarnation: 5, Position: wal.Position{Timeline: 1, LSN: test.at}}
 		var unknown UnknownParts
 		unknown.shed(l, []token.Part{part}, first)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/freshet/freshet/internal/cache/board"
+	"github.com/freshet/freshet/internal/cache/lineage"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -17,15 +18,11 @@ import (
 // View is what a read needs to know of a shard. It is immutable, and is published only after
 // the changes up to Applied are in memory.
 type View struct {
-	Shard   keyspace.Shard
-	Badge   keyspace.Badge
-	History wal.History
-	// Birthplace is the database system in which the badge was drawn, or zero if that is not known.
-	Birthplace wal.SystemID
+	Shard keyspace.Shard
+	lineage.Log
 	// Booted names the incarnation of the history's primary, of which the node heard at BootedAt.
 	Booted   origin.ServerTime
 	BootedAt clock.Instant
-	Lineage  Lineage
 	// NewRunAt is when the node last found the shard in a run that it had not followed from the one before: see Withholds.
 	NewRunAt clock.Instant
 	// LapsedAt is when the node last had to allow that the primary had been rolled back, under the same name.
@@ -42,23 +39,16 @@ type View struct {
 	Filters []*Filtered
 	// Tracked entries reflect every commit up to Applied.
 	Applied wal.LSN
-	// Horizon is an instant before which every acknowledged write is at or below Applied.
-	Horizon clock.Instant
 	// Settled was durable more than the staleness bound ago, so no token needs to name it.
 	Settled wal.LSN
 	// Certain is as in protocol.Report.
 	Certain wal.LSN
-	// Solo says that the shard is one server, whose fills may be ahead of what it has flushed.
-	Solo bool
-	// Quorum says that the store is declared never to lose an acknowledged write.
-	Quorum bool
 	// ByPrimary says that positions have lately been checked on a primary, which flushes a catalog
 	// change before it shows it. So a position may have been reached under the catalog before.
 	ByPrimary bool
 	Bypass    bool
 	Disputed  protocol.Disputed
 	Scouted   Scouted `json:"-"`
-	Tickets   Tickets `json:"-"`
 }
 
 // Shard holds a shard's latest View.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/freshet/freshet/internal/cache/board"
 	"github.com/freshet/freshet/internal/cache/fresh"
+	"github.com/freshet/freshet/internal/cache/lineage"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/client/dispatch"
 	"github.com/freshet/freshet/internal/edge/share"
@@ -72,7 +73,7 @@ type node struct {
 }
 
 func newNode(entries *memory.Memory, b *board.Board) *node {
-	n := &node{memory: entries, view: fresh.View{History: wal.History{Timeline: 1}}}
+	n := &node{memory: entries, view: fresh.View{Log: lineage.Log{History: wal.History{Timeline: 1}}}}
 	n.Board = b
 	n.types.Store(new(column.Type))
 	n.view.Lineage.Fork(n.view.History)

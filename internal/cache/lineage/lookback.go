@@ -1,4 +1,4 @@
-package fresh
+package lineage
 
 import (
 	"slices"
@@ -9,7 +9,7 @@ import (
 )
 
 // When the primary has been out of sight, keepers read its physical log to see whether it is the one that the node knew: see
-// follow's lookback.go. A part that the answer bears on is in doubt until then. The answer changes the runs, so judge needs no case for it.
+// follow's lookback.go. A part that the answer bears on is in doubt until then. The answer changes the runs, so Judge needs no case for it.
 
 // unverified says which parts await such an answer. The zero value says that none does.
 type unverified struct {

@@ -1,4 +1,4 @@
-package fresh
+package lineage
 
 import (
 	"testing"
@@ -14,8 +14,8 @@ func writes(booted origin.ServerTime, from, to wal.LSN) event {
 	return begins(wal.History{System: 1, Timeline: 1}, protocol.Incarnation{Booted: booted, Resumed: from}, to)
 }
 
-func viewAfter(events ...event) *View {
-	v := &View{Horizon: arrival}
+func viewAfter(events ...event) *Log {
+	v := &Log{Horizon: arrival}
 	for _, event := range events {
 		event(v)
 	}
@@ -25,11 +25,11 @@ func viewAfter(events ...event) *View {
 
 // hears has the node learn what another has seen.
 func hears(events ...event) event {
-	return func(v *View) { v.Lineage.Learn(viewAfter(events...).Lineage.Earlier()) }
+	return func(v *Log) { v.Lineage.Learn(viewAfter(events...).Lineage.Earlier()) }
 }
 
-func (v *View) fateOfWrite(booted origin.ServerTime, timeline wal.Timeline, lsn wal.LSN) fate {
-	f, _ := v.judge(asSpelled(token.Part{Incarnation: token.IncarnationOf(booted), Exact: true, Position: wal.Position{Timeline: timeline, LSN: lsn}}), arrival)
+func (v *Log) fateOfWrite(booted origin.ServerTime, timeline wal.Timeline, lsn wal.LSN) Fate {
+	f, _ := v.Judge(asSpelled(token.Part{Incarnation: token.IncarnationOf(booted), Exact: true, Position: wal.Position{Timeline: timeline, LSN: lsn}}), arrival)
 	return f
 }
 
@@ -54,7 +54,7 @@ func TestACopyDoesNotPassForARestartOrAFailover(t *testing.T) {
 			hears(writes(4, 60_000, 70_000), writes(3, 10_000, 50_000))},
 	} {
 		v := viewAfter(events...)
-		if gone, kept := v.fateOfWrite(3, 1, 25_000), v.fateOfWrite(1, 1, 5_000); gone != lost || kept != familiar {
+		if gone, kept := v.fateOfWrite(3, 1, 25_000), v.fateOfWrite(1, 1, 5_000); gone != Lost || kept != Familiar {
 			t.Errorf("%s: the lost write has fate %d, and the kept one %d", name, gone, kept)
 		}
 	}
@@ -65,7 +65,7 @@ func TestAServersOwnRestartRevivesNoDoubtOfAnEarlierTimeline(t *testing.T) {
 	v := viewAfter(begins(original, protocol.Incarnation{Booted: 1, Member: "a", Resumed: 100}, 25_000), writes(2, 20_000, 40_000),
 		begins(forkAt(40_000), protocol.Incarnation{Booted: 3, Member: "b"}, 50_000),
 		begins(forkAt(40_000), protocol.Incarnation{Booted: 4, Member: "a", Resumed: 50_000}, 51_000))
-	if got := v.fateOfWrite(2, 1, 35_000); got != familiar {
+	if got := v.fateOfWrite(2, 1, 35_000); got != Familiar {
 		t.Errorf("a write from before the fork has fate %d", got)
 	}
 }

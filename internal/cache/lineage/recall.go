@@ -1,4 +1,4 @@
-package fresh
+package lineage
 
 import (
 	"cmp"
@@ -13,19 +13,14 @@ import (
 // etcd keeps an account of each shard's runs. A node that starts takes it for its own, as if it had only been paused
 // since it was written. So a loss is judged alike whichever nodes have restarted, and whatever the primary did meanwhile.
 
-// Recollect returns the lineage with which a node begins to follow a shard.
-func (l *Layout) Recollect(id keyspace.Shard) (g Lineage) {
-	for r := range l.accounts(id) {
-		g.recalled = append(g.recalled, r.Remains)
-	}
-	return g
-}
+// Recollect returns the lineage with which a node begins to follow a shard, given the accounts under its number.
+func Recollect(accounts []protocol.Remains) Lineage { return Lineage{recalled: accounts} }
 
-// Reread looks for runs that the node has missed, and others have recorded.
-func (g *Lineage) Reread(l *Layout, id keyspace.Shard, badge keyspace.Badge) {
-	for r := range l.accounts(id) {
+// Reread looks in those for runs that the node has missed, and others have recorded.
+func (g *Lineage) Reread(accounts []protocol.Remains, badge keyspace.Badge) {
+	for _, r := range accounts {
 		if r.Badge == badge && slices.ContainsFunc(r.Runs, func(known protocol.Run) bool { return g.index(&known) < 0 }) {
-			g.recalled = []protocol.Remains{r.Remains}
+			g.recalled = []protocol.Remains{r}
 		}
 	}
 }
@@ -67,7 +62,7 @@ func (g *Lineage) Recall(badge keyspace.Badge, current protocol.Incarnation, sin
 	then.Follow(current)
 	g.Learn(then.Earlier())
 	g.Restore(then.Restored())
-	for _, mark := range append(slices.Clip(account.Marks), g.mark()) {
+	for _, mark := range append(slices.Clip(account.Marks), g.Mark()) {
 		g.NoteMark(mark)
 	}
 	g.NoteRolledBack(then.RolledBack())
@@ -121,4 +116,28 @@ func lineageOf(account *protocol.Remains) Lineage {
 	}
 	g.measure()
 	return g
+}
+
+// LogOf returns what the node that gave an account knew.
+func LogOf(account *protocol.Remains) *Log {
+	return &Log{Badge: account.Badge, History: account.History, Birthplace: account.Birthplace, Quorum: account.Quorum,
+		Lineage: lineageOf(account), Tickets: Tickets{Ended: account.EndedRuns}}
+}
+
+// Account is the reverse. It leaves out the shard's number and its buckets, and reports whether the node knows what log the shard has.
+func (v *Log) Account() (_ protocol.Remains, known bool) {
+	g := v.Lineage
+	g.edit()
+	r := protocol.Remains{Badge: v.Badge, History: v.History, Birthplace: v.Birthplace, Quorum: v.Quorum, Segment: g.segmentBytes, Notes: g.notes,
+		TableRestored: g.tableRestored, Marks: g.marks, Unquorate: max(g.progress.Unquorate, g.progress.recalled)}
+	for _, run := range g.runs {
+		r.Runs = append(r.Runs, run.Run)
+		if g.Current != 0 {
+			r.Booted = run.Booted
+		}
+	}
+	if v.hasNotes() {
+		r.EndedRuns = v.Tickets.Ended
+	}
+	return r, v.History.System != 0 && g.replaced == nil
 }

@@ -1,4 +1,4 @@
-package fresh
+package lineage
 
 import (
 	"fmt"
@@ -15,20 +15,20 @@ const megabyte wal.LSN = 1 << 20
 
 // story is a node's view of some runs, each of which writes 500 bytes.
 type story struct {
-	View
+	Log
 	segment wal.LSN
 }
 
 func (s *story) runs(system wal.SystemID, booted origin.ServerTime, from wal.LSN) *story {
 	s.Horizon = arrival
-	begins(wal.History{System: system, Timeline: 1}, protocol.Incarnation{Booted: booted, Resumed: from, Segment: s.segment}, from+500)(&s.View)
+	begins(wal.History{System: system, Timeline: 1}, protocol.Incarnation{Booted: booted, Resumed: from, Segment: s.segment}, from+500)(&s.Log)
 	return s
 }
 
 // expect says what is wrong with the verdict on a write of the run that began at a position.
 func (s *story) expect(booted origin.ServerTime, from wal.LSN, gone bool) error {
 	part := &token.Part{Incarnation: token.IncarnationOf(booted), Exact: true, Position: wal.Position{Timeline: 1, LSN: from + 100}}
-	if got, _ := s.judge(part, arrival); gone != (got == lost) {
+	if got, _ := s.Judge(part, arrival); gone != (got == Lost) {
 		return fmt.Errorf("the write of run %d has fate %d, and is gone: %t", booted, got, gone)
 	}
 	return nil
@@ -109,10 +109,10 @@ func TestAnUpgradeOfAnOldBackupIsNotTakenForAWholeOneOnAnothersWord(t *testing.T
 func TestAWriteToANewDatabaseBeforeAnyNodeHasSeenItIsNotLost(t *testing.T) {
 	s := new(story).runs(1, 1, 1000)
 	successor := 1 + wal.SystemOf(0, 7)
-	begins(wal.History{System: successor, Timeline: 1}, protocol.Incarnation{Booted: 1, Resumed: 1000, Held: 9000}, 9000)(&s.View)
-	for system, want := range map[wal.SystemID]fate{1: lost, successor: familiar} {
+	begins(wal.History{System: successor, Timeline: 1}, protocol.Incarnation{Booted: 1, Resumed: 1000, Held: 9000}, 9000)(&s.Log)
+	for system, want := range map[wal.SystemID]Fate{1: Lost, successor: Familiar} {
 		part := &token.Part{Incarnation: token.IncarnationOf(1), Exact: true, Database: token.DatabaseOf(system), Position: wal.Position{Timeline: 1, LSN: 8100}}
-		if got, _ := s.judge(part, arrival); got != want {
+		if got, _ := s.Judge(part, arrival); got != want {
 			t.Errorf("a write to system %d has fate %d, want %d", system, got, want)
 		}
 	}

@@ -1,4 +1,4 @@
-package fresh
+package lineage
 
 import (
 	"fmt"
@@ -14,13 +14,13 @@ import (
 func TestANewNodeFindsAWriteOnAReusedTimelineLost(t *testing.T) {
 	t.Parallel()
 	judge := func(began wal.LSN, database token.Database, notes ...origin.Note) error {
-		v := &View{Horizon: arrival}
+		v := &Log{Horizon: arrival}
 		begins(forkAt(began), protocol.Incarnation{Booted: thirdRun, Resumed: began}, began+400)(v)
 		v.Lineage.Advance(Progress{Held: began + 400, Seen: arrival})
 		noted(notes...)(v)
 		part := &token.Part{Incarnation: token.IncarnationOf(unseenRun), Exact: true, Database: database, Position: wal.Position{Timeline: 2, LSN: 300}}
-		if got, _ := v.judge(part, arrival); got != lost {
-			return fmt.Errorf("with timeline 2 from %s: fate %d, want %d", began, got, lost)
+		if got, _ := v.Judge(part, arrival); got != Lost {
+			return fmt.Errorf("with timeline 2 from %s: fate %d, want %d", began, got, Lost)
 		}
 		return nil
 	}

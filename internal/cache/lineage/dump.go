@@ -1,4 +1,4 @@
-package fresh
+package lineage
 
 import (
 	"slices"
@@ -80,21 +80,22 @@ const maxMarks = 8
 
 // NoteMark takes the mark that the database now puts in its tokens.
 func (g *Lineage) NoteMark(mark origin.RestoreMark) {
-	if mark != g.mark() {
+	if mark != g.Mark() {
 		earlier := slices.DeleteFunc(slices.Clone(g.marks), func(m origin.RestoreMark) bool { return m == mark })
 		g.marks = append(earlier[max(0, len(earlier)+1-maxMarks):], mark)
 	}
 }
 
-func (g *Lineage) mark() origin.RestoreMark {
+// Mark returns the present one, or zero.
+func (g *Lineage) Mark() origin.RestoreMark {
 	if len(g.marks) == 0 {
 		return 0
 	}
 	return g.marks[len(g.marks)-1]
 }
 
-// madeIn reports whether a part names a database system, before or after any restore that the node knows of. The part's position tells which of its writes are left.
-func (g *Lineage) madeIn(system wal.SystemID, part *token.Part) bool {
+// MadeIn reports whether a part names a database system, before or after any restore that the node knows of. The part's position tells which of its writes are left.
+func (g *Lineage) MadeIn(system wal.SystemID, part *token.Part) bool {
 	named := token.DatabaseOf(system)
 	return part.Database == named || slices.ContainsFunc(g.marks, func(mark origin.RestoreMark) bool { return part.Database == named.After(mark) })
 }
@@ -108,17 +109,17 @@ func (g *Lineage) namesDatabase(part *token.Part) bool {
 // markOf returns the mark that goes into a run's name in readers' parts, which is zero unless a dump may have been restored during that run.
 func (g *Lineage) markOf(r *run) origin.RestoreMark {
 	if r.floor > r.Start.Replayed {
-		return g.mark()
+		return g.Mark()
 	}
 	return 0
 }
 
 // unmarked returns the name of a part's run, less the present mark. A name with an earlier mark is of no known run, so its part is lost.
 func (g *Lineage) unmarked(part *token.Part) token.Incarnation {
-	if g.mark() == 0 || part.Exact || part.Open() {
+	if g.Mark() == 0 || part.Exact || part.Open() {
 		return part.Incarnation
 	}
-	plain := token.Part{Incarnation: part.Incarnation.Before(g.mark())}
+	plain := token.Part{Incarnation: part.Incarnation.Before(g.Mark())}
 	known := g.noteOf(plain.Incarnation) >= 0
 	for i := range g.runs {
 		_, ofRun := g.runs[i].rollbacksBefore(&plain)
@@ -130,11 +131,11 @@ func (g *Lineage) unmarked(part *token.Part) token.Incarnation {
 	return part.Incarnation
 }
 
-// setApart keeps a reader's part from before a dump from merging with later ones that have no mark, as release 0.5's rollout makes them.
+// SetApart keeps a reader's part from before a dump from merging with later ones that have no mark, as release 0.5's rollout makes them.
 // It reports whether the part was such a one. That becomes a writer's which names no database, and is lost as either.
-func (v *View) setApart(part *token.Part) bool {
+func (v *Log) SetApart(part *token.Part) bool {
 	g := &v.Lineage
-	replaced := part.Position.LSN < g.floor() && part.Seen() && part.Incarnation == g.Current && !v.disowns(part)
+	replaced := part.Position.LSN < g.floor() && part.Seen() && part.Incarnation == g.Current && !v.Disowns(part)
 	if replaced {
 		part.Exact = true
 	}

@@ -1,4 +1,4 @@
-package fresh
+package lineage
 
 import (
 	"github.com/freshet/freshet/internal/model/token"
@@ -14,13 +14,13 @@ import (
 // writes one log. The store has the position exactly if it has the record, whatever was restored, promoted or seen in between.
 
 // hasRecordOf reports whether the database says that it has an earlier run's log as far as a writer's part, and the rows that this wrote.
-func (v *View) hasRecordOf(part *token.Part) bool {
+func (v *Log) hasRecordOf(part *token.Part) bool {
 	g := &v.Lineage
 	if r := g.find(part); g.Restored().At != 0 || part.Position.LSN < max(g.floor(), g.notedFloor(part.Incarnation)) || r != nil && part.Position.LSN < r.floor {
 		return false
 	}
 	for i, note := range g.notes {
-		ours := !note.Replaced && (note.Upgraded || !g.namesDatabase(part) || g.madeIn(v.History.System, part))
+		ours := !note.Replaced && (note.Upgraded || !g.namesDatabase(part) || g.MadeIn(v.History.System, part))
 		if ours && token.IncarnationOf(note.Booted) == part.Incarnation && part.Asks() <= note.Reach {
 			return !g.resetSince(i) && part.Asks() <= g.Resumed()
 		}

@@ -1,4 +1,4 @@
-package fresh
+package lineage
 
 import (
 	"slices"

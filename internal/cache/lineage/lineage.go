@@ -1,7 +1,8 @@
-package fresh
+package lineage
 
 import (
 	"cmp"
+	"reflect"
 	"slices"
 
 	"github.com/freshet/freshet/internal/model/clock"
@@ -90,6 +91,9 @@ type run struct {
 	floor wal.LSN
 }
 
+// RunType lets package lineage check that the board overlooks none of a run's fields.
+var RunType = reflect.TypeFor[run]()
+
 // Advance notes news of the current run.
 func (g *Lineage) Advance(progress Progress) {
 	progress.Changed = g.progress.Changed
@@ -115,6 +119,9 @@ func (g *Lineage) Apply(lastCommit origin.Landmark) {
 
 // Watch notes whether the node would have seen another run since the current one last answered.
 func (g *Lineage) Watch(watching bool) { g.progress.watching = watching }
+
+// Progress returns the current run's.
+func (g *Lineage) Progress() Progress { return g.progress }
 
 // Resumed is where the current run began to write, or a later position.
 func (g *Lineage) Resumed() wal.LSN { return g.start.Resumed }
@@ -364,6 +371,9 @@ func (g *Lineage) Discarded(booted origin.ServerTime, upper wal.LSN) bool {
 	return slices.ContainsFunc(g.runs, func(r run) bool { return r.Booted == booted && r.Kept.Min(r.suspected).Lacks(upper) })
 }
 
+// HasRunOf reports whether the node knows the run that a part names.
+func (g *Lineage) HasRunOf(part *token.Part) bool { return g.find(part) != nil }
+
 // find returns the run that a part names, or nil.
 func (g *Lineage) find(part *token.Part) (found *run) {
 	name := g.unmarked(part)
@@ -383,13 +393,13 @@ func (g *Lineage) find(part *token.Part) (found *run) {
 // inDatabase reports whether a part is of the run's database. Its position has to tell if it names none.
 func (g *Lineage) inDatabase(r *run, part *token.Part) bool {
 	if g.namesDatabase(part) {
-		return g.madeIn(r.History.System, part)
+		return g.MadeIn(r.History.System, part)
 	}
 	return part.Position.LSN >= r.since
 }
 
-// place moves a part to a position of the history, in the name of the last incarnation known to have it.
-func (v *View) place(part *token.Part, at wal.Position) {
+// Place moves a part to a position of the history, in the name of the last incarnation known to have it.
+func (v *Log) Place(part *token.Part, at wal.Position) {
 	g := &v.Lineage
 	*part = token.Part{Shard: part.Shard, Badge: part.Badge, Epoch: part.Epoch, Position: at, Incarnation: g.Current, Key: part.Key}
 	for i := len(g.runs) - 1; i >= 0; i-- {

@@ -1,4 +1,4 @@
-package fresh
+package lineage
 
 import (
 	"testing"
@@ -19,17 +19,17 @@ func TestOnceTwinsWereSeenNeitherPassesForTheOther(t *testing.T) {
 	twice := wal.History{System: 1, Timeline: 3, Forks: []wal.Position{{Timeline: 1, LSN: 500}, {Timeline: 2, LSN: 1000}}}
 	for name, c := range map[string]struct {
 		next     event
-		followed fate
+		followed Fate
 	}{
-		"the followed one restarts":   {startsOn("b", 1000), familiar},
-		"the other restarts":          {startsOn("a", 1000), lost},
-		"a replica is promoted":       {begins(twice, protocol.Incarnation{Booted: 3, Member: "c"}, 1100), lost},
-		"the server moves much later": {startsOn("d", 64<<20), familiar},
+		"the followed one restarts":   {startsOn("b", 1000), Familiar},
+		"the other restarts":          {startsOn("a", 1000), Lost},
+		"a replica is promoted":       {begins(twice, protocol.Incarnation{Booted: 3, Member: "c"}, 1100), Lost},
+		"the server moves much later": {startsOn("d", 64<<20), Familiar},
 	} {
 		events := []event{writes(1, 100, 500), promotedOnB, advances(Progress{Held: 900, Twin: 800}), c.next}
-		for _, v := range []*View{viewAfter(events...), viewAfter(c.next, hears(events...))} {
+		for _, v := range []*Log{viewAfter(events...), viewAfter(c.next, hears(events...))} {
 			before, followed, other := v.fateOfWrite(1, 1, 400), v.fateOfWrite(2, 2, 700), v.fateOfWrite(unseenRun, 2, 950)
-			if before != familiar || followed != c.followed || other != lost {
+			if before != Familiar || followed != c.followed || other != Lost {
 				t.Errorf("%s: a write has fate %d before the fork, %d on the followed twin and %d on the other", name, before, followed, other)
 			}
 		}
@@ -41,13 +41,13 @@ func TestTwinsLeaveNoDoubtAtAFailoverFromALaterTimeline(t *testing.T) {
 	v := viewAfter(promotedOnB, advances(Progress{Held: 900, Twin: 800}),
 		begins(wal.History{System: 1, Timeline: 3, Forks: forks[:2]}, protocol.Incarnation{Booted: 3, Member: "c"}, 2000),
 		begins(wal.History{System: 1, Timeline: 4, Forks: forks}, protocol.Incarnation{Booted: 4, Member: "a"}, 3000))
-	if got := v.fateOfWrite(3, 3, 1500); got != familiar {
+	if got := v.fateOfWrite(3, 3, 1500); got != Familiar {
 		t.Errorf("a write from after the twins has fate %d", got)
 	}
 }
 
 func TestAWriteOnATwinThatNoKeeperSawIsLost(t *testing.T) {
-	if got := viewAfter(promotedOnB, startsOn("b", 1000), noted(origin.Note{Booted: 2, Began: 500})).fateOfWrite(unseenRun, 2, 950); got != lost {
+	if got := viewAfter(promotedOnB, startsOn("b", 1000), noted(origin.Note{Booted: 2, Began: 500})).fateOfWrite(unseenRun, 2, 950); got != Lost {
 		t.Errorf("it has fate %d", got)
 	}
 }
@@ -60,7 +60,7 @@ func TestAReturnToATwinRevivesNoEarlierDoubt(t *testing.T) {
 	v := viewAfter(writes(1, 100, 500), promotedOnB, advances(Progress{Held: 900, Twin: 800}),
 		begins(third, protocol.Incarnation{Booted: 3, Member: "c"}, 2000),
 		kept, begins(fourth, protocol.Incarnation{Booted: 5, Member: "c", Lost: true}, 2100), kept)
-	if got := v.fateOfWrite(3, 3, 1500); got != familiar {
+	if got := v.fateOfWrite(3, 3, 1500); got != Familiar {
 		t.Errorf("a write between the two pairs has fate %d", got)
 	}
 }
@@ -68,7 +68,7 @@ func TestAReturnToATwinRevivesNoEarlierDoubt(t *testing.T) {
 func TestATwinThatIsPromotedAgainMayHaveTheOthersLog(t *testing.T) {
 	again := wal.History{System: 1, Timeline: 3, Forks: []wal.Position{{Timeline: 1, LSN: 500}, {Timeline: 2, LSN: 1000}}}
 	v := viewAfter(promotedOnB, advances(Progress{Held: 900, Twin: 1000}), begins(again, protocol.Incarnation{Booted: 3, Member: "b"}, 1100))
-	if got := v.fateOfWrite(2, 2, 700); got != lost {
+	if got := v.fateOfWrite(2, 2, 700); got != Lost {
 		t.Errorf("its write has fate %d", got)
 	}
 }
@@ -76,20 +76,20 @@ func TestATwinThatIsPromotedAgainMayHaveTheOthersLog(t *testing.T) {
 func TestAFailoverFromATimelineWithTwinsKeepsNoWriteThatLacksANote(t *testing.T) {
 	left := begins(wal.History{System: 1, Timeline: 3, Forks: []wal.Position{{Timeline: 1, LSN: 500}, {Timeline: 2, LSN: 1000}}}, protocol.Incarnation{Booted: 4}, 1100)
 	unguarded := heeds(origin.Note{Booted: 1, GuardedFrom: wal.Never}, origin.Note{Booted: 4, Began: 1000, GuardedFrom: wal.Never})
-	if got := viewAfter(promotedOnB, left, hears(startsOn("a", 500), left), unguarded).fateOfWrite(3, 2, 704); got != lost {
+	if got := viewAfter(promotedOnB, left, hears(startsOn("a", 500), left), unguarded).fateOfWrite(3, 2, 704); got != Lost {
 		t.Errorf("with no interlock, a write of the twin that was heard of last has fate %d", got)
 	}
-	if got := viewAfter(promotedOnB, watches, left, noted(origin.Note{Booted: 1})).fateOfWrite(2, 2, 904); got != lost {
+	if got := viewAfter(promotedOnB, watches, left, noted(origin.Note{Booted: 1})).fateOfWrite(2, 2, 904); got != Lost {
 		t.Errorf("a write of a twin that was last seen near the fork has fate %d", got)
 	}
 }
 
 func TestBesideATwinOnlyAProofConfirmsALoss(t *testing.T) {
 	v := viewAfter(promotedOnB, startsOn("a", 500), advances(Progress{Held: 600, Twin: 900}))
-	if v.Horizon, v.Lineage.Unanimous = 0, arrival; v.fateOfWrite(2, 2, 704) != doubtful {
+	if v.Horizon, v.Lineage.Unanimous = 0, arrival; v.fateOfWrite(2, 2, 704) != Doubtful {
 		t.Error("the other twin's write is judged by a log that may not be the shard's")
 	}
-	if v.Horizon = arrival; v.fateOfWrite(2, 2, 704) != lost {
+	if v.Horizon = arrival; v.fateOfWrite(2, 2, 704) != Lost {
 		t.Error("a proof does not end the doubt")
 	}
 }
@@ -99,10 +99,10 @@ func TestWhatTheMembersAgreedOnBeforeANewRunConfirmsNoLoss(t *testing.T) {
 	v := viewAfter(writes(1, 100, 500))
 	v.Horizon, v.Lineage.Unanimous = 0, arrival
 	writes(2, 200, 300)(v)
-	if got := v.fateOfWrite(1, 1, 400); got != doubtful {
+	if got := v.fateOfWrite(1, 1, 400); got != Doubtful {
 		t.Errorf("the write's fate is %d before all members have answered beside the new run", got)
 	}
-	if v.Lineage.Unanimous = arrival; v.fateOfWrite(1, 1, 400) != lost {
+	if v.Lineage.Unanimous = arrival; v.fateOfWrite(1, 1, 400) != Lost {
 		t.Error("their answers do not end the doubt")
 	}
 }

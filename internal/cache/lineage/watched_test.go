@@ -1,4 +1,4 @@
-package fresh
+package lineage
 
 import (
 	"errors"
@@ -11,7 +11,7 @@ import (
 	"github.com/freshet/freshet/internal/protocol"
 )
 
-func watches(v *View) { v.Lineage.Watch(true) }
+func watches(v *Log) { v.Lineage.Watch(true) }
 
 func TestPastItsLastRecordARunIsKeptOnlyIfANodeWatchedItsRecovery(t *testing.T) {
 	first := origin.Note{Booted: 1, Began: 100, Reach: 200}
@@ -24,20 +24,20 @@ func TestPastItsLastRecordARunIsKeptOnlyIfANodeWatchedItsRecovery(t *testing.T) 
 		"a crash and a restart": {[]event{writes(2, 1000, 1100), heeds(first, origin.Note{Booted: 2, Began: 1000, Recovered: true, Recovery: 7}), writes(3, 1200, 1300)},
 			origin.Note{Booted: 3, Began: 1200, Interlude: 7}},
 	} {
-		for watching, want := range map[bool]fate{true: familiar, false: lost} {
-			start := []event{writes(1, 100, 500), func(v *View) { v.Lineage.Watch(watching) }}
+		for watching, want := range map[bool]Fate{true: Familiar, false: Lost} {
+			start := []event{writes(1, 100, 500), func(v *Log) { v.Lineage.Watch(watching) }}
 			v := viewAfter(append(append(start, c.events...), heeds(first, c.last))...)
-			if before, past := v.fateOfWrite(1, 1, 160), v.fateOfWrite(1, 1, 400); before != familiar || past != want {
+			if before, past := v.fateOfWrite(1, 1, 160), v.fateOfWrite(1, 1, 400); before != Familiar || past != want {
 				t.Errorf("%s, watched %t: fate %d before the record, and %d past it", name, watching, before, past)
 			}
 		}
 	}
 }
 
-func heeds(notes ...origin.Note) event { return func(v *View) { v.Lineage.Heed(notes, 0) } }
+func heeds(notes ...origin.Note) event { return func(v *Log) { v.Lineage.Heed(notes, 0) } }
 
-func (v *View) reportsWrite(booted origin.ServerTime, lsn wal.LSN) error {
-	if v.fateOfWrite(booted, 1, lsn) != lost {
+func (v *Log) reportsWrite(booted origin.ServerTime, lsn wal.LSN) error {
+	if v.fateOfWrite(booted, 1, lsn) != Lost {
 		return errors.New("the write is kept")
 	}
 	return nil
@@ -48,19 +48,19 @@ func TestWhatTheLogShowsOfACrashOverrulesWhetherANodeWatchedIt(t *testing.T) {
 		watching bool
 		answer   func(*Lineage)
 		// want is for writes at 160, 400 and 600.
-		want [3]fate
+		want [3]Fate
 	}{
-		"the landmark is missing": {true, (*Lineage).KeepOnlyRecorded, [3]fate{familiar, lost, lost}},
-		"a copy began after it":   {true, func(g *Lineage) { g.Retrace(1, 400, 500) }, [3]fate{familiar, familiar, lost}},
-		"the log is unbroken":     {false, func(g *Lineage) { g.Retrace(1, 400, 0) }, [3]fate{familiar, familiar, familiar}},
+		"the landmark is missing": {true, (*Lineage).KeepOnlyRecorded, [3]Fate{Familiar, Lost, Lost}},
+		"a copy began after it":   {true, func(g *Lineage) { g.Retrace(1, 400, 500) }, [3]Fate{Familiar, Familiar, Lost}},
+		"the log is unbroken":     {false, func(g *Lineage) { g.Retrace(1, 400, 0) }, [3]Fate{Familiar, Familiar, Familiar}},
 	} {
-		v := viewAfter(writes(1, 100, 500), func(v *View) { v.Lineage.Watch(c.watching) }, writes(2, 1000, 1100),
+		v := viewAfter(writes(1, 100, 500), func(v *Log) { v.Lineage.Watch(c.watching) }, writes(2, 1000, 1100),
 			heeds(origin.Note{Booted: 1, Began: 100, Reach: 200}, origin.Note{Booted: 2, Began: 1000, Recovered: true}))
-		fates := func() [3]fate {
-			return [3]fate{v.fateOfWrite(1, 1, 160), v.fateOfWrite(1, 1, 400), v.fateOfWrite(1, 1, 600)}
+		fates := func() [3]Fate {
+			return [3]Fate{v.fateOfWrite(1, 1, 160), v.fateOfWrite(1, 1, 400), v.fateOfWrite(1, 1, 600)}
 		}
 		v.Lineage.DoubtEarlier(1, 100)
-		if got := fates(); got != [3]fate{familiar, doubtful, doubtful} {
+		if got := fates(); got != [3]Fate{Familiar, Doubtful, Doubtful} {
 			t.Errorf("%s: fates %d before the answer", name, got)
 		}
 		c.answer(&v.Lineage)
@@ -73,7 +73,7 @@ func TestWhatTheLogShowsOfACrashOverrulesWhetherANodeWatchedIt(t *testing.T) {
 
 func TestARecordIsNoProofAfterWhatMayHaveBeenAResetOfTheLog(t *testing.T) {
 	const nextSegment = 16<<20 + 400
-	after := func(next origin.Note) *View {
+	after := func(next origin.Note) *Log {
 		return viewAfter(writes(1, 100, 500), watches, writes(2, next.Began, next.Began), heeds(origin.Note{Booted: 1, Began: 100, Reach: 480}, next))
 	}
 	if err := after(origin.Note{Booted: 2, Began: nextSegment, Interlude: 7}).reportsWrite(1, 401); err != nil {
@@ -96,10 +96,10 @@ func TestARecordHoldsThoughAnAbandonedRestorePassedIt(t *testing.T) {
 }
 
 func TestARunsReadersAreKeptUnlessItHadWrittenBeforeTheFork(t *testing.T) {
-	for commit, want := range map[wal.LSN]fate{0: familiar, 900: familiar, 300: lost} {
-		v := viewAfter(writes(2, 100, 900), watches, func(v *View) { v.Lineage.Apply(origin.Landmark{Through: commit, Stamp: 1}) },
+	for commit, want := range map[wal.LSN]Fate{0: Familiar, 900: Familiar, 300: Lost} {
+		v := viewAfter(writes(2, 100, 900), watches, func(v *Log) { v.Lineage.Apply(origin.Landmark{Through: commit, Stamp: 1}) },
 			begins(forkAt(500), protocol.Incarnation{Booted: 3}, 600), noted(origin.Note{Booted: 1}))
-		if got, _ := v.judge(&token.Part{Incarnation: token.IncarnationOf(2), Position: wal.Position{Timeline: 1, LSN: 400}}, arrival); got != want {
+		if got, _ := v.Judge(&token.Part{Incarnation: token.IncarnationOf(2), Position: wal.Position{Timeline: 1, LSN: 400}}, arrival); got != want {
 			t.Errorf("with a commit at %d and no note, a read has fate %d", commit, got)
 		}
 	}
@@ -108,18 +108,18 @@ func TestARunsReadersAreKeptUnlessItHadWrittenBeforeTheFork(t *testing.T) {
 func TestAReadAtTheEndOfAShutdownsCheckpointIsKept(t *testing.T) {
 	for name, c := range map[string]struct {
 		recovered, resumed, read wal.LSN
-		want                     fate
+		want                     Fate
 	}{
-		"within a page":           {0, 1000, 1120, familiar},
-		"before its replay":       {0, 1000, 1001, familiar},
-		"a bound past a crash":    {1000, 1000, 1001, familiar},
-		"across two":              {0, 8128, 8272, familiar},
-		"past it":                 {0, 1000, 1160, lost},
-		"after a copy's recovery": {1000, 1000, 1120, lost},
+		"within a page":           {0, 1000, 1120, Familiar},
+		"before its replay":       {0, 1000, 1001, Familiar},
+		"a bound past a crash":    {1000, 1000, 1001, Familiar},
+		"across two":              {0, 8128, 8272, Familiar},
+		"past it":                 {0, 1000, 1160, Lost},
+		"after a copy's recovery": {1000, 1000, 1120, Lost},
 	} {
 		restart := begins(wal.History{System: 1, Timeline: 1}, protocol.Incarnation{Booted: 2, Recovered: c.recovered, Resumed: c.resumed}, 9000)
-		for _, v := range []*View{viewAfter(writes(1, 100, 900), restart), viewAfter(writes(3, 9000, 9500), hears(writes(1, 100, 900), restart, writes(3, 9000, 9500)))} {
-			if got, _ := v.judge(&token.Part{Incarnation: token.IncarnationOf(1), Position: wal.Position{Timeline: 1, LSN: c.read}}, arrival); got != c.want {
+		for _, v := range []*Log{viewAfter(writes(1, 100, 900), restart), viewAfter(writes(3, 9000, 9500), hears(writes(1, 100, 900), restart, writes(3, 9000, 9500)))} {
+			if got, _ := v.Judge(&token.Part{Incarnation: token.IncarnationOf(1), Position: wal.Position{Timeline: 1, LSN: c.read}}, arrival); got != c.want {
 				t.Errorf("%s: fate %d, want %d", name, got, c.want)
 			}
 		}
@@ -131,7 +131,7 @@ func TestAnOlderRunThatNoNodeWatchedCastsNoDoubtOnALaterOne(t *testing.T) {
 	failover := begins(forkAt(1000), protocol.Incarnation{Booted: 3}, 1100)
 	v := viewAfter(writes(2, 500, 900), watches, failover, hears(writes(9, 100, 400), failover),
 		heeds(origin.Note{Booted: 2, Began: 500}, origin.Note{Booted: 3, Began: 1000, Recovered: true}))
-	if got := v.fateOfWrite(2, 1, 800); got != familiar {
+	if got := v.fateOfWrite(2, 1, 800); got != Familiar {
 		t.Errorf("fate %d", got)
 	}
 }
@@ -149,9 +149,9 @@ func TestAQuorumsFailoverThatNoNodeWatchedLosesNothing(t *testing.T) {
 	v := viewAfter(begins(forkAt(500), protocol.Incarnation{Booted: 2, Resumed: 500}, 900), noted(origin.Note{Booted: 1}))
 	var broken error
 	v.Quorum = true
-	if got := v.fateOfWrite(1, 1, 602); got == lost {
+	if got := v.fateOfWrite(1, 1, 602); got == Lost {
 		broken = errors.New("a token just past the fork is lost")
-	} else if got != foreign {
+	} else if got != Foreign {
 		t.Fatalf("fate %d", got)
 	}
 	knownbug.Expect(t, "U302", broken)

@@ -1,4 +1,4 @@
-package fresh
+package lineage
 
 import (
 	"errors"
@@ -15,15 +15,15 @@ func TestAnIdleRunsReaderIsKeptOnlyWithTheLogThatItBeganWith(t *testing.T) {
 	first, last := origin.Note{Booted: 1, Began: 100}, origin.Note{Booted: 4, Began: 5000}
 	for name, c := range map[string]struct {
 		notes []origin.Note
-		want  fate
+		want  Fate
 	}{
-		"after a restart":                   {[]origin.Note{first, last}, familiar},
-		"after a copy that wrote":           {[]origin.Note{first, {Booted: 3, Began: 500, Recovered: true}, last}, lost},
-		"after a copy that only recovered":  {[]origin.Note{first, {Booted: 4, Began: 5000, Interlude: 7}}, lost},
-		"after a copy from before that run": {[]origin.Note{{Booted: 9, Began: 50}, last}, lost},
+		"after a restart":                   {[]origin.Note{first, last}, Familiar},
+		"after a copy that wrote":           {[]origin.Note{first, {Booted: 3, Began: 500, Recovered: true}, last}, Lost},
+		"after a copy that only recovered":  {[]origin.Note{first, {Booted: 4, Began: 5000, Interlude: 7}}, Lost},
+		"after a copy from before that run": {[]origin.Note{{Booted: 9, Began: 50}, last}, Lost},
 	} {
 		v := viewAfter(writes(2, 1000, 1100), heeds(first, origin.Note{Booted: 2, Began: 1000}), watches, writes(4, 5000, 5100), heeds(c.notes...))
-		if got, _ := v.judge(&token.Part{Incarnation: token.IncarnationOf(2), Position: wal.Position{Timeline: 1, LSN: 800}}, arrival); got != c.want {
+		if got, _ := v.Judge(&token.Part{Incarnation: token.IncarnationOf(2), Position: wal.Position{Timeline: 1, LSN: 800}}, arrival); got != c.want {
 			t.Errorf("%s: fate %d, want %d", name, got, c.want)
 		}
 	}
@@ -31,7 +31,7 @@ func TestAnIdleRunsReaderIsKeptOnlyWithTheLogThatItBeganWith(t *testing.T) {
 
 func TestAPagesEndIsNotSparedPastWhatTheNotesShow(t *testing.T) {
 	v := viewAfter(writes(1, 100, 9000), watches, writes(3, 50000, 50100), heeds(origin.Note{Booted: 1, Began: 100}, origin.Note{Booted: 2, Began: 500}, origin.Note{Booted: 3, Began: 50000}))
-	if got, _ := v.judge(&token.Part{Incarnation: token.IncarnationOf(1), Position: wal.Position{Timeline: 1, LSN: wal.Page}}, arrival); got != lost {
+	if got, _ := v.Judge(&token.Part{Incarnation: token.IncarnationOf(1), Position: wal.Position{Timeline: 1, LSN: wal.Page}}, arrival); got != Lost {
 		t.Errorf("fate %d", got)
 	}
 }
@@ -48,7 +48,7 @@ func TestATokenThatIsOlderThanTheNotesOutlastsRestarts(t *testing.T) {
 func TestAReadFromBeforeARestoredBaseBackupIsKept(t *testing.T) {
 	v := viewAfter(writes(1, 100, 900), watches, writes(2, 500, 600), heeds(origin.Note{Booted: 1, Began: 100}, origin.Note{Booted: 2, Began: 500, Recovered: true, Backup: 7}))
 	var broken error
-	if got, _ := v.judge(&token.Part{Incarnation: token.IncarnationOf(1), Position: wal.Position{Timeline: 1, LSN: 400}}, arrival); got == lost {
+	if got, _ := v.Judge(&token.Part{Incarnation: token.IncarnationOf(1), Position: wal.Position{Timeline: 1, LSN: 400}}, arrival); got == Lost {
 		broken = errors.New("a row that the backup has is lost")
 	}
 	knownbug.Expect(t, "W608", broken)

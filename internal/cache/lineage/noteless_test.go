@@ -1,4 +1,4 @@
-package fresh
+package lineage
 
 import (
 	"fmt"
@@ -16,12 +16,12 @@ func TestTheFateOfAnUnknownRunsTokenWithNoNotes(t *testing.T) {
 	for name, c := range map[string]struct {
 		events []event
 		lsn    wal.LSN
-		want   fate
+		want   Fate
 	}{
-		"past a recovery's target": {[]event{begins(forkAt(500, 1), protocol.Incarnation{Booted: thirdRun, Resumed: 500}, 900)}, 600, lost},
-		"past a restore":           {[]event{restore}, 400, lost},
-		"past a quorum's failover": {[]event{begins(forkAt(500), protocol.Incarnation{Booted: thirdRun, Resumed: 500}, 900)}, 600, foreign},
-		"before a restart":         {[]event{restore, begins(original, protocol.Incarnation{Booted: thirdRun, Resumed: 800}, 900)}, 750, foreign},
+		"past a recovery's target": {[]event{begins(forkAt(500, 1), protocol.Incarnation{Booted: thirdRun, Resumed: 500}, 900)}, 600, Lost},
+		"past a restore":           {[]event{restore}, 400, Lost},
+		"past a quorum's failover": {[]event{begins(forkAt(500), protocol.Incarnation{Booted: thirdRun, Resumed: 500}, 900)}, 600, Foreign},
+		"before a restart":         {[]event{restore, begins(original, protocol.Incarnation{Booted: thirdRun, Resumed: 800}, 900)}, 750, Foreign},
 	} {
 		t.Run(name, func(t *testing.T) {
 			v := viewAfter(c.events...)
@@ -30,7 +30,7 @@ func TestTheFateOfAnUnknownRunsTokenWithNoNotes(t *testing.T) {
 			if got := v.fateOfWrite(unseenRun, 1, c.lsn); got != c.want {
 				broken = fmt.Errorf("fate %d, want %d", got, c.want)
 			}
-			if c.want != lost {
+			if c.want != Lost {
 				knownbug.Expect(t, "U302", broken)
 			} else if broken != nil {
 				t.Error(broken)

@@ -1,4 +1,4 @@
-package fresh
+package lineage
 
 import (
 	"fmt"
@@ -16,8 +16,8 @@ import (
 // What the copy lacked stays lost, though it is back.
 func TestALogThatReturnsDiscardsWhatTheCopyWrote(t *testing.T) {
 	original := wal.History{System: 1, Timeline: 1}
-	runs := func(booted origin.ServerTime, member string, from, to wal.LSN, lost bool, astray ...string) event {
-		return begins(original, protocol.Incarnation{Booted: booted, Member: member, Resumed: from, Lost: lost, Astray: astray}, to)
+	runs := func(booted origin.ServerTime, member string, from, to wal.LSN, Lost bool, astray ...string) event {
+		return begins(original, protocol.Incarnation{Booted: booted, Member: member, Resumed: from, Lost: Lost, Astray: astray}, to)
 	}
 	second, copied := runs(2, "a", 20_000, 90_000, true), runs(3, "b", 10_000, 30_000, true, "c")
 	for name, events := range map[string][]event{
@@ -30,7 +30,7 @@ func TestALogThatReturnsDiscardsWhatTheCopyWrote(t *testing.T) {
 		"that copy is restored twice": {copied, runs(4, "c", 90_000, 95_000, false), runs(5, "c", 90_000, 92_000, true)},
 		"it is restored after a failover": {runs(3, "a", 10_000, 30_000, true), begins(forkAt(30_000), protocol.Incarnation{Booted: 5}, 40_000),
 			runs(4, "a", 90_000, 95_000, true)},
-		"a paused node misses the return": {copied, func(v *View) {
+		"a paused node misses the return": {copied, func(v *Log) {
 			paused := *v
 			runs(4, "a", 90_100, 95_000, false)(v)
 			runs(5, "d", 95_000, 99_000, false)(v)
@@ -49,18 +49,18 @@ func TestALogThatReturnsDiscardsWhatTheCopyWrote(t *testing.T) {
 		"the copy's server is restored": {copied, runs(4, "a", 90_000, 95_000, false), runs(5, "b", 90_000, 92_000, true)},
 		"a replica that has it is used": {copied, begins(forkAt(90_000), protocol.Incarnation{Booted: 4, Member: "c"}, 95_000)},
 	} {
-		v := &View{Horizon: arrival}
+		v := &Log{Horizon: arrival}
 		for _, event := range append([]event{runs(1, "a", 100, 20_000, false), runs(2, "a", 20_000, 90_000, false)}, events...) {
 			event(v)
 		}
 		for _, c := range []struct {
 			booted origin.ServerTime
 			lsn    wal.LSN
-			want   fate
-		}{{1, 5_000, familiar}, {1, 15_000, lost}, {3, 15_000, lost}} {
+			want   Fate
+		}{{1, 5_000, Familiar}, {1, 15_000, Lost}, {3, 15_000, Lost}} {
 			for _, exact := range []bool{true, false} {
 				part := &token.Part{Incarnation: token.IncarnationOf(c.booted), Exact: exact, Position: wal.Position{Timeline: 1, LSN: c.lsn}}
-				if got, _ := v.judge(part, arrival); got != c.want {
+				if got, _ := v.Judge(part, arrival); got != c.want {
 					t.Errorf("%s: %+v has fate %d, want %d", name, part, got, c.want)
 				}
 			}
@@ -69,7 +69,7 @@ func TestALogThatReturnsDiscardsWhatTheCopyWrote(t *testing.T) {
 }
 
 func TestACopyThatIsKeptAfterAllDiscardsFromWhereItWasMade(t *testing.T) {
-	v := &View{Horizon: arrival}
+	v := &Log{Horizon: arrival}
 	primary := protocol.Incarnation{Booted: 1, Member: "a", Resumed: 100}
 	copied, restarted := protocol.Incarnation{Booted: 2, Member: "b", Resumed: 10_000, Lost: true}, protocol.Incarnation{Booted: 3, Member: "b", Resumed: 30_000}
 	held := map[origin.ServerTime]wal.LSN{1: 90_000, 2: 30_000, 3: 31_000}
@@ -77,13 +77,13 @@ func TestACopyThatIsKeptAfterAllDiscardsFromWhereItWasMade(t *testing.T) {
 		begins(wal.History{System: 1, Timeline: 1}, next, held[next.Booted])(v)
 	}
 	part := &token.Part{Incarnation: token.IncarnationOf(primary.Booted), Exact: true, Position: wal.Position{Timeline: 1, LSN: 15_000}}
-	if got, _ := v.judge(part, arrival); got != lost {
+	if got, _ := v.Judge(part, arrival); got != Lost {
 		t.Errorf("a write past the copy has fate %d", got)
 	}
 	t.Run("and no earlier", func(t *testing.T) {
 		var broken error
 		part.Position.LSN = 5_000
-		if got, _ := v.judge(part, arrival); got != familiar {
+		if got, _ := v.Judge(part, arrival); got != Familiar {
 			broken = fmt.Errorf("a write from before the copy has fate %d", got)
 		}
 		knownbug.Expect(t, "returned-log", broken)
@@ -93,7 +93,7 @@ func TestACopyThatIsKeptAfterAllDiscardsFromWhereItWasMade(t *testing.T) {
 // A node that starts late sees only a bound on where the restored run began.
 func TestAReturnLeavesLostWhatAnEarlierRestoreDiscarded(t *testing.T) {
 	history := wal.History{System: 1, Timeline: 1}
-	early, v := &View{}, &View{Horizon: arrival}
+	early, v := &Log{}, &Log{Horizon: arrival}
 	begins(history, protocol.Incarnation{Booted: 1, Resumed: 100}, 60_000)(early)
 	begins(history, protocol.Incarnation{Booted: 2, Resumed: 50_000, Lost: true}, 90_000)(early)
 	restored := begins(history, protocol.Incarnation{Booted: 2, Resumed: 90_000}, 90_000)
@@ -101,9 +101,9 @@ func TestAReturnLeavesLostWhatAnEarlierRestoreDiscarded(t *testing.T) {
 	v.Lineage.Learn(early.Lineage.Earlier())
 	begins(history, protocol.Incarnation{Booted: 3, Resumed: 10_000, Lost: true}, 20_000)(v)
 	restored(v)
-	for lsn, want := range map[wal.LSN]fate{5_000: familiar, 55_000: lost} {
+	for lsn, want := range map[wal.LSN]Fate{5_000: Familiar, 55_000: Lost} {
 		part := &token.Part{Incarnation: token.IncarnationOf(1), Exact: true, Position: wal.Position{Timeline: 1, LSN: lsn}}
-		if got, _ := v.judge(part, arrival); got != want {
+		if got, _ := v.Judge(part, arrival); got != want {
 			t.Errorf("a write at %d has fate %d, want %d", lsn, got, want)
 		}
 	}
@@ -112,7 +112,7 @@ func TestAReturnLeavesLostWhatAnEarlierRestoreDiscarded(t *testing.T) {
 func TestRunsThatANodeMissedAreLearntInTheirOrder(t *testing.T) {
 	history := wal.History{System: 1, Timeline: 1}
 	follow := func(runs ...origin.ServerTime) *Lineage {
-		v := &View{}
+		v := &Log{}
 		for _, booted := range runs {
 			begins(history, protocol.Incarnation{Booted: booted, Resumed: wal.LSN(booted) * 1000}, wal.LSN(booted)*1000+500)(v)
 		}
@@ -148,13 +148,13 @@ func TestAPlainRestartOrFailoverAfterARestoreBringsNoLogBack(t *testing.T) {
 		"the first server is promoted":           {runs(1, "a", 100, 90_000), runs(3, "b", 10_000, 30_000), promoted(200_000)},
 		"it is promoted after a switch":          {runs(1, "a", 100, segment), runs(3, "b", 10_000, 30_000), promoted(segment + 160)},
 	} {
-		v := &View{Horizon: arrival}
+		v := &Log{Horizon: arrival}
 		for _, event := range events {
 			event(v)
 		}
-		for booted, want := range map[origin.ServerTime]fate{1: lost, 3: familiar} {
+		for booted, want := range map[origin.ServerTime]Fate{1: Lost, 3: Familiar} {
 			part := &token.Part{Incarnation: token.IncarnationOf(booted), Exact: true, Position: wal.Position{Timeline: 1, LSN: 15_000}}
-			if got, _ := v.judge(part, arrival); got != want {
+			if got, _ := v.Judge(part, arrival); got != want {
 				t.Errorf("%s: the write of run %d has fate %d, want %d", name, booted, got, want)
 			}
 		}

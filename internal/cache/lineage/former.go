@@ -1,4 +1,4 @@
-package fresh
+package lineage
 
 import (
 	"slices"
@@ -17,7 +17,7 @@ func (g *Lineage) Succeed(badge keyspace.Badge) {
 	}
 }
 
-// succeeds reports whether a part is of a set-up whose place the present one has taken.
-func (v *View) succeeds(part *token.Part) bool {
-	return v.disowns(part) && !part.Open() && slices.Contains(v.Lineage.badges, part.Badge)
+// Succeeds reports whether a part is of a set-up whose place the present one has taken.
+func (v *Log) Succeeds(part *token.Part) bool {
+	return v.Disowns(part) && !part.Open() && slices.Contains(v.Lineage.badges, part.Badge)
 }
