@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/freshet/freshet/internal/edge/wire"
+	"github.com/freshet/freshet/internal/lab/sandbox/cpus"
 	"github.com/freshet/freshet/internal/reactor"
 )
 
@@ -36,13 +37,17 @@ type clients struct {
 type tally struct {
 	// answered reads had a row. Of those, waited were no hits and wrong failed the check.
 	answered, waited, wrong, refused int64
-	// hits and waits have latencies in microseconds, from when a read was due.
-	hits, waits *hdrhistogram.Histogram
+	// hits and waits have latencies in microseconds, from when a read was due. late has the part of that before its batch was sent.
+	hits, waits, late *hdrhistogram.Histogram
 }
 
 func newTally() tally {
 	const longest = 60_000_000
-	return tally{hits: hdrhistogram.New(1, longest, 2), waits: hdrhistogram.New(1, longest, 2)}
+	return tally{hits: hdrhistogram.New(1, longest, 2), waits: hdrhistogram.New(1, longest, 2), late: hdrhistogram.New(1, longest, 2)}
+}
+
+func record(h *hdrhistogram.Histogram, d time.Duration) {
+	_ = h.RecordValue(min(d.Microseconds(), h.HighestTrackableValue())) // it is in range
 }
 
 // connect makes all connections at once.
@@ -68,7 +73,11 @@ func connect(c *cluster) (*clients, error) {
 		}
 		cs.threads = append(cs.threads, t)
 		cs.running.Go(func() {
-			if err := t.run(); err != nil {
+			var own cpus.Set
+			if c.forThreads != nil {
+				own = c.forThreads[i:][:1]
+			}
+			if err := own.Confine(t.run); err != nil {
 				cs.failed <- fmt.Errorf("a client failed: %w", err)
 			}
 		})
@@ -110,6 +119,7 @@ func (cs *clients) take() tally {
 		sum.answered, sum.waited, sum.wrong, sum.refused = sum.answered+part.answered, sum.waited+part.waited, sum.wrong+part.wrong, sum.refused+part.refused
 		sum.hits.Merge(part.hits)
 		sum.waits.Merge(part.waits)
+		sum.late.Merge(part.late)
 	}
 	return sum
 }

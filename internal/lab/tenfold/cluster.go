@@ -33,6 +33,8 @@ type cluster struct {
 	writers *writers
 	clients *clients
 	nodes   []*exec.Cmd
+	// forThreads has a processor for each of the clients' threads, or none.
+	forThreads cpus.Set
 	// ended gets the index of any node that exits.
 	ended chan int
 	// addr is the whole node's, for clients.
@@ -119,7 +121,7 @@ func (c *cluster) startNodes(ctx context.Context) error {
 	return nil
 }
 
-// divideProcessors keeps this process off the whole node's.
+// divideProcessors gives the whole node and each of the clients' threads their own. All else shares the rest.
 func (c *cluster) divideProcessors() (own, rest cpus.Set, err error) {
 	if c.Cores == 0 {
 		return nil, nil, nil
@@ -128,10 +130,10 @@ func (c *cluster) divideProcessors() (own, rest cpus.Set, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if c.Cores < 0 || c.Cores >= len(all) {
-		return nil, nil, fmt.Errorf("give the whole node fewer than the %d cores that there are", len(all))
+	if c.Cores < 0 || c.Cores+c.Threads >= len(all) {
+		return nil, nil, fmt.Errorf("give the whole node and the threads fewer than the %d cores that there are", len(all))
 	}
-	own, rest = all[:c.Cores], all[c.Cores:]
+	own, c.forThreads, rest = all[:c.Cores], all[c.Cores:][:c.Threads], all[c.Cores+c.Threads:]
 	return own, rest, rest.Move()
 }
 

@@ -63,7 +63,7 @@ type Options struct {
 	// The whole node spins for so long in place of a probe, a commit's decoding and a fill.
 	ProbeCost, CommitCost, FillCost time.Duration
 
-	// Cores is how many processors the whole node has to itself, or zero if it shares all.
+	// Cores is how many processors the whole node has to itself. Each thread then has one too. With zero, all share all.
 	Cores int
 	// Profile, if set, begins the names of the whole node's CPU profiles.
 	Profile string

@@ -103,6 +103,9 @@ func (t *thread) run() error {
 			due = now
 		}
 		if due <= now {
+			t.mu.Lock()
+			record(t.tally.late, now-due)
+			t.mu.Unlock()
 			if err := t.send(due, rate > 0); err != nil {
 				return err
 			}
@@ -260,7 +263,7 @@ func (t *thread) judge(now time.Duration, r *outstanding, answer *wire.Answer) {
 		t.tally.waited++
 		latencies = t.tally.waits
 	}
-	_ = latencies.RecordValue(min((now - r.due).Microseconds(), latencies.HighestTrackableValue()))
+	record(latencies, now-r.due)
 	var fault string
 	if answer.Status == read.Found {
 		fault = t.cluster.store.fault(r.id, answer.Row, r.least, t.cluster.world.latest())
