@@ -46,3 +46,7 @@ That is nearly twice what a warm node needs. Freshet filled the rest itself, in 
 Hedges added 15% to the reads, while no node was quicker than another. In a node's profile, removing waiting reads from their queue took 8%.
 
 So the remedy is in how nodes share a link, and not in a faster hit: the feed must go first, and a fill only where it is needed.
+
+## With tickets, narrower fills and the feed first: 7b4f960b
+
+**The question.** Do those changes end the loop on such links? One machine has no twenty links that fill independently.
