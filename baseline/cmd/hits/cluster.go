@@ -71,7 +71,7 @@ func (s *site) startFreshet(program string, nodes int) (_ *server, stop func()) 
 		}
 	})
 	c.readAll()
-	freshet := &server{name: filepath.Base(program), addr: node.Addr, protocol: "get", pid: p.PID(), token: c.token(), cluster: c}
+	freshet := &server{name: filepath.Base(program), addr: node.Addr, protocol: "get", pid: p.PID(), tokens: [2][]byte{c.token(1), c.token(2)}, cluster: c}
 	return freshet, func() {
 		p.KillAlone()
 		box.Stop(syscall.SIGTERM, time.Minute)
@@ -119,19 +119,19 @@ func (c *cluster) readAll() {
 }
 
 // token writes a row, and returns the token of a session that has seen it.
-func (c *cluster) token() []byte {
+func (c *cluster) token(id rowID) []byte {
 	conn := must(net.Dial("tcp", c.Nodes[0].Addr))
 	defer conn.Close()
 	replies := bufio.NewReaderSize(conn, 64<<10)
 	for range 100 {
 		c.onEachShard(func(_ int, db *pgx.Conn) {
-			must(db.Exec(context.Background(), "UPDATE trips SET rev = rev + 1 WHERE id = 1"))
+			must(db.Exec(context.Background(), "UPDATE trips SET rev = rev + 1 WHERE id = $1", int64(id)))
 		})
 		var w resp.Writer
 		w.Array(4)
-		w.Text("FCALL_RO", "get_strict", "1", "trips:1")
+		w.Text("FCALL_RO", "get_strict", "1", string(id.appendKey(nil)))
 		must(conn.Write(w.Buf))
-		if rowID(1).owns(readBulk(replies)) {
+		if id.owns(readBulk(replies)) {
 			if token := readBulk(replies); len(token) > 0 {
 				return token
 			}

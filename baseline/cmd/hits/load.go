@@ -58,16 +58,17 @@ func sendAll(fd int, data []byte) error {
 type client struct {
 	protocol
 	spinner
-	replies    *bufio.Reader
-	token, out []byte
-	ids        []rowID
+	replies *bufio.Reader
+	tokens  [2][]byte
+	out     []byte
+	ids     []rowID
 	// asked and answered are places in ids.
 	asked, answered int
 }
 
 func connect(s *server, ids []rowID, idle func()) *client {
 	at := rand.IntN(len(ids))
-	c := &client{protocol: protocols[s.protocol], token: s.token, ids: ids, asked: at, answered: at}
+	c := &client{protocol: protocols[s.protocol], tokens: s.tokens, ids: ids, asked: at, answered: at}
 	c.spinner = spinner{must(reactor.Steal(must(net.Dial("tcp", s.addr)))), func() {}}
 	c.replies = bufio.NewReaderSize(&c.spinner, 64<<10)
 	if c.greeting != nil {
@@ -86,7 +87,7 @@ func (c *client) ask(batch int) {
 	}
 	key := make([]byte, 0, 32)
 	for range batch {
-		c.out = c.get(c.out, c.ids[c.asked%len(c.ids)].appendKey(key), c.token)
+		c.out = c.get(c.out, c.ids[c.asked%len(c.ids)].appendKey(key), c.tokens[c.asked%2])
 		c.asked++
 	}
 	check(sendAll(c.fd, c.out))

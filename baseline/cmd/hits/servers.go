@@ -26,8 +26,8 @@ import (
 type server struct {
 	name, addr, protocol string
 	pid                  int
-	// token is that of a session which has seen a write.
-	token []byte
+	// tokens are those of two sessions that have seen a write. Reads take them in turn, so that none has the last one's.
+	tokens [2][]byte
 	// cluster is nil for a peer.
 	cluster *cluster
 }

@@ -2,7 +2,6 @@ package board
 
 import (
 	"bytes"
-	"sync"
 
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/clock"
@@ -15,19 +14,6 @@ import (
 // LongToken is the length past which a token is not tried until it has been shortened.
 const LongToken = 8 * token.CompactBytes
 
-// Scratch is the memory of one read's parts, and of its key as they spell it.
-type Scratch struct {
-	parts []token.Part
-	key   []byte
-}
-
-var scratches = sync.Pool{New: func() any { return new(Scratch) }}
-
-func (s *Scratch) release() {
-	clear(s.parts)
-	scratches.Put(s)
-}
-
 // passSession reports whether a tracked entry satisfies the read's token, and writes the next one. It takes only a
 // token all of whose parts are plainly on the logs that the node follows. Any other may have a loss to report.
 // Every part of the entry's shard binds it here, whatever key that names. So a look-up needs no rule of its own.
@@ -38,18 +24,18 @@ func (b *Board) passSession(id keyspace.Shard, own *Record, meta *memory.Meta, r
 	s := pass.Scratch
 	if s == nil {
 		s = scratches.Get().(*Scratch)
-		defer s.release()
+		defer scratches.Put(s)
 	}
-	var err error
-	s.parts, err = token.Parse(s.parts[:0], r.Token)
-	if err != nil {
+	if !s.parse(r.Token) {
 		return false
 	}
-	brought, kept, changed := len(s.parts), s.parts[:0], false
-	for i := range s.parts {
-		part := &s.parts[i]
+	// A part is rewritten if it is resolved or added.
+	dropped, rewritten := partSet(0), false
+	s.kept = s.kept[:0]
+	for i := range s.parsed {
+		s.kept = append(s.kept, s.parsed[i])
+		part := &s.kept[len(s.kept)-1]
 		var implied, satisfied bool
-		kind := part.Kind
 		if part.Shard == id {
 			known := own.knows(part, r.Arrived)
 			asks := own.asks(part)
@@ -60,10 +46,11 @@ func (b *Board) passSession(id keyspace.Shard, own *Record, meta *memory.Meta, r
 		if !satisfied {
 			return false
 		}
-		if !implied { // by the staleness bound
-			kept = append(kept, *part)
+		if implied { // by the staleness bound
+			s.kept, dropped = s.kept[:len(s.kept)-1], dropped|1<<i
+		} else if part.Kind != s.parsed[i].Kind {
+			rewritten = true
 		}
-		changed = changed || implied || part.Kind != kind
 	}
 
 	// The session must not go back behind the value that it is about to see.
@@ -74,12 +61,15 @@ func (b *Board) passSession(id keyspace.Shard, own *Record, meta *memory.Meta, r
 		}
 		s.key, _ = token.EncodeKey(s.key[:0], r.Key)
 		seen.Key = s.key
-		if !Remembers(kept, &seen, version.LSN) {
-			kept, changed = append(kept, seen), true
-			s.parts = kept[:max(brought, len(kept))]
+		if !Remembers(s.kept, &seen, version.LSN) {
+			s.kept, rewritten = append(s.kept, seen), true
 		}
 	}
-	pass.Token = AppendToken(pass.Token[:0], kept, r.Token, changed)
+	if rewritten {
+		pass.Token = AppendToken(pass.Token[:0], s.kept, r.Token, true)
+	} else {
+		pass.Token = s.appendRest(pass.Token[:0], dropped)
+	}
 	return true
 }
 
