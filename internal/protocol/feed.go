@@ -106,7 +106,7 @@ type Feed struct {
 	// Bytes is the sum of their CommitSize.
 	Bytes int
 	// Listed has the commits after From and up to To, whichever node they were for. It lacks those that changed no
-	// cached row, and those so close to a change of the facts that their epoch is in doubt. It is borrowed, like Commits.
+	// cached row or may have run DDL, and those so close to a change of the facts that their epoch is in doubt. It is borrowed, like Commits.
 	Listed CommitList `codec:"borrowed,ignorable"`
 	// Landmark is the latest at or before To, if the keeper knows any. No cached row changed in between.
 	Landmark origin.Landmark

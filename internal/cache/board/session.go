@@ -39,7 +39,7 @@ func (b *Board) passSession(id keyspace.Shard, own *Record, meta *memory.Meta, r
 		if part.Shard == id {
 			known := own.knows(part, r.Arrived)
 			asks := own.asks(part)
-			implied, satisfied = asks <= own.settled.get(), known && own.reaches(meta, asks)
+			implied, satisfied = asks <= own.settled.get(), known && own.reaches(meta, part, asks)
 		} else {
 			implied, satisfied = b.passElsewhere(own, part, r.Arrived)
 		}
@@ -176,10 +176,10 @@ func (r *run) has(at wal.LSN, exact bool) bool {
 	return r.since.get() <= at && at <= end.get()
 }
 
-// reaches reports whether a tracked entry is current as far as a part asks: see fresh.View.Reach.
-func (r *Record) reaches(meta *memory.Meta, asks wal.LSN) bool {
+// reaches reports whether a tracked entry is current as far as a part asks: see fresh.View.Reach and lineage.Log.HasListed.
+func (r *Record) reaches(meta *memory.Meta, part *token.Part, asks wal.LSN) bool {
 	through := max(meta.Lower, r.applied.get())
-	return asks < through || (asks == through && !r.byPrimary.get())
+	return asks < through || (asks == through && (!r.byPrimary.get() || part.Kind == token.Committed))
 }
 
 // place returns the part for a position, in the name of the last run of its timeline, if that is known to have it.

@@ -166,8 +166,7 @@ func (ks *Keepers) HurryCommits(now, arrived clock.Instant, ids []origin.XID) bo
 	if ks.source == nil || ks.Behind(now) {
 		return false
 	}
-	// A position from a primary must come with a proof anyway: see fresh.View.Reach.
-	takesProof := ks.source.tickets == protocol.TicketsUnsupported || s.next.ByPrimary || now < ks.hedge.until
+	takesProof := ks.source.tickets == protocol.TicketsUnsupported || now < ks.hedge.until
 	if takesProof || len(ids) == 0 || len(s.awaited)+len(ids) > maxAwaited {
 		return ks.Hurry(now, arrived, wal.Never)
 	}
@@ -182,7 +181,7 @@ func (ks *Keepers) HurryCommits(now, arrived clock.Instant, ids []origin.XID) bo
 		s.awaited = append(s.awaited, awaitedCommit{id, now})
 	}
 	poll := ks.newPoll(now, ks.source, fresh.Unlisted)
-	poll.Need, poll.NeedCommits = 0, ids
+	poll.Need, poll.Prove, poll.NeedCommits = 0, false, ids
 	ks.Send(ks.source, protocol.Message{Poll: poll})
 	if ks.checkFeed(now); !ks.watching() {
 		ks.hedge.need, ks.hedge.commit, ks.hedge.since = fresh.Unlisted, ids[0], now

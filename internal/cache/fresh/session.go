@@ -104,8 +104,8 @@ func (t *session) need(l *Layout, v *View, have wal.LSN) (need wal.LSN) {
 		} else if part.Open() && asks > max(have, v.Applied) && !v.Solo {
 			// Its position may never come. A lone primary answers any such demand with a proof, and is spared a new connection.
 			asks = wal.Never
-		} else {
-			asks = v.Reach(v.Asks(part))
+		} else if asks = v.Asks(part); !v.HasListed(part) {
+			asks = v.Reach(asks)
 		}
 		// Any read lowers an open part, or it would stay until its own key is read.
 		if asks > max(have, need) && (part.Unread() || t.concerns(l, part)) {

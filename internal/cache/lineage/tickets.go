@@ -83,6 +83,13 @@ func (v *Log) Asks(part *token.Part) wal.LSN {
 	return min(end, Unlisted)
 }
 
+// HasListed reports whether a ticket's end is that of a commit which this run's feed has listed. Such a commit ran no DDL,
+// so a probe that found its end has seen every change of the catalog that the session can have made.
+func (v *Log) HasListed(part *token.Part) bool {
+	resolved := *part
+	return part.IsTicket() && v.OfPresentRun(part) && (part.Kind == token.Committed || v.Tickets.Present.Resolve(&resolved))
+}
+
 // verdict judges a ticket of an earlier run, once the node has the notes.
 func (v *Log) verdict(part *token.Part) (ticket.Verdict, Page) {
 	if v.endInOwnRun(part) != wal.Never {

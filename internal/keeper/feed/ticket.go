@@ -3,7 +3,9 @@ package feed
 import (
 	"slices"
 
+	"github.com/freshet/freshet/internal/keeper/stream"
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/ticket"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -86,13 +88,17 @@ func (f *Feed) listCommits(from, to wal.LSN) protocol.CommitList {
 	}
 	lister := protocol.CommitLister{Epoch: facts.Ownership.Epoch, List: make(protocol.CommitList, 0, 16+4*len(records))}
 	for i := range records {
-		if r := &records[i]; r.XID != 0 { // A scout's summary has none.
+		if r := &records[i]; isListed(r) {
 			lister.Add(r.XID, r.End)
 		}
 	}
 	f.nodes.listed = listed{from, to, lister.List}
 	return lister.List
 }
+
+// isListed leaves out a scout's summary, which has no id, and a commit that may have run DDL. A probe of a primary can
+// validate that one without seeing the DDL, so its end does not meet its ticket.
+func isListed(r *stream.Record) bool { return r.XID != 0 && (!r.MayAlter || flaw.On(flaw.ListedDDL)) }
 
 // listed is the last list of commits, which nodes that are fed on the same tick share. It lasts for one round of reports.
 type listed struct {
@@ -107,9 +113,8 @@ func (f *Feed) noteCommits(now clock.Instant, n *Node, poll *protocol.Poll) (wai
 	if len(poll.NeedCommits) == 0 {
 		return false
 	}
-	// A position from a primary must come with a proof: see fresh.View.ByPrimary.
 	tooMany := len(holder.commits)+len(poll.NeedCommits) > mostNeededCommits
-	if poll.Prove || f.stream.FromPrimary() || !f.log.Ready() || tooMany {
+	if poll.Prove || !f.log.Ready() || tooMany {
 		f.needProof(now, n)
 		return true
 	}
@@ -119,14 +124,18 @@ func (f *Feed) noteCommits(now clock.Instant, n *Node, poll *protocol.Poll) (wai
 		}
 	}
 	holder.searched = max(poll.Applied, f.stream.Facts().Since)
-	if f.findCommits(now, n); len(holder.commits) > 0 {
+	f.findCommits(now, n)
+	waits = len(holder.commits) > 0 || n.need > f.log.Checked
+	if waits && f.stream.FromPrimary() {
+		f.prober.UrgeRound(now) // The replicas must have the commit too.
+	} else if len(holder.commits) > 0 {
 		f.prober.Urge(now, f.stream.Member())
 	}
-	return len(holder.commits) > 0 || n.need > f.log.Checked
+	return waits
 }
 
 // findCommits turns the commits that the stream has brought into a need for their ends. If the source has been read to where it was
-// after the poll and one is missing, its transaction is open, has aborted or changed no cached row. That takes a proof.
+// after the poll and one is missing, its transaction is open, has aborted, changed no cached row or may have run DDL. That takes a proof.
 func (f *Feed) findCommits(now clock.Instant, n *Node) {
 	holder := &n.tickets
 	if len(holder.commits) == 0 {
@@ -135,7 +144,7 @@ func (f *Feed) findCommits(now clock.Instant, n *Node) {
 	records := f.log.Between(holder.searched, f.log.Head)
 	holder.searched = max(holder.searched, f.log.Head)
 	for i := range records {
-		if at := slices.IndexFunc(holder.commits, func(c neededCommit) bool { return c.id == records[i].XID }); at >= 0 {
+		if at := slices.IndexFunc(holder.commits, func(c neededCommit) bool { return c.id == records[i].XID }); at >= 0 && isListed(&records[i]) {
 			n.need, n.needSince = max(n.need, records[i].End), max(n.needSince, holder.commits[at].since)
 			holder.commits = slices.Delete(holder.commits, at, at+1)
 		}

@@ -39,6 +39,8 @@ type Record struct {
 	origin.Commit
 	size, rowBytes int
 	arrived        clock.Instant
+	// stripped says that its rows have been left out, since it may have run DDL.
+	stripped bool
 }
 
 // Arrived is when the keeper got the commit.

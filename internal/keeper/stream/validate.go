@@ -43,9 +43,9 @@ func (rd *Reader) validate(now clock.Instant) {
 		l.Checked = l.advance(max(l.Base, l.Checked), limit, func(r *Record) bool {
 			// A probe of a primary can miss DDL that has only just committed. So a commit that may have
 			// run DDL only invalidates its keys, and its rows are not stored.
-			if source.Primary && r.MayAlter && !flaw.On(flaw.Unannounced) {
+			if source.Primary && r.MayAlter && !r.stripped && !flaw.On(flaw.Unannounced) {
 				r.Commit = r.KeysOnly()
-				r.MayAlter = false
+				r.MayAlter, r.stripped = true, true
 			}
 			return source.Primary && !source.Snapshot.Shows(r.XID) && !flaw.On(flaw.Visibility) ||
 				(!source.Primary || !flaw.On(flaw.Durability)) && rd.awaitsSecurity(now, r)

@@ -145,6 +145,23 @@ var (
 		w.network.watch = nil
 	})
 
+	ticketOfDDL = ticketHistory("a ticket's transaction runs DDL", []pgmodel.Kind{pgmodel.Solo}, func(w *World, c *client, _, b, _ *pgmodel.Key) {
+		shard := w.store.Shards[0]
+		w.delay("the showing of commits", &shard.ShowDelay, 5*ms, 5*second)
+		for range 8 {
+			t := c.takeTicket(shard, b)
+			t.open.CommitWithDDL(func(r *pgmodel.Record) {
+				t.acknowledge(r)
+				w.After(5*w.network.latency, func() { c.read(c.aside(), cache.Session, b) })
+			})
+			w.pass(300 * ms)
+			for _, n := range w.nodes {
+				w.readOnce(n, b, cache.Bounded, func(*request, cache.Answer) {})
+			}
+			w.pass(300 * ms)
+		}
+	})
+
 	commitDuringAProbe = ticketHistory("a commit comes during a probe", onlyAsync, func(w *World, c *client, a, _, idle *pgmodel.Key) {
 		shard := w.store.Shards[0]
 		w.delay("the decoding", &shard.StreamDelay, 200*ms, 5*second)
@@ -162,7 +179,7 @@ var (
 
 func TestHistoriesOfTickets(t *testing.T) {
 	t.Parallel()
-	for _, s := range []Scenario{replacedByALostTicket, takeAfterTheTicket, committedAgain, committedAgainDuringARead, commitDuringAProbe} {
+	for _, s := range []Scenario{replacedByALostTicket, takeAfterTheTicket, committedAgain, committedAgainDuringARead, ticketOfDDL, commitDuringAProbe} {
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()
 			keepsPromisesWithin(t, check.Alarms{check.Failover: slack}, s, 20)

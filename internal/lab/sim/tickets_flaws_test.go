@@ -51,6 +51,7 @@ func TestEachFlawOfTicketsIsCaught(t *testing.T) {
 		{flaw.ProofBeforePage, committedAgainDuringARead, silentLoss},
 		{flaw.FinalPage, ticketsOfQuorums, falseLoss},
 		{flaw.PendingEpoch, takeAfterTheTicket, staleRow},
+		{flaw.ListedDDL, ticketOfDDL, staleRow},
 		{flaw.NoRemainder, replacedByALostTicket, staleRow},
 	} {
 		t.Run(string(c.rule), func(t *testing.T) {

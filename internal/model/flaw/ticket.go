@@ -14,6 +14,7 @@ const (
 	OldEnd          Flaw = "old-end"           // a commit's end is believed after its run
 	PendingEpoch    Flaw = "pending-epoch"     // a ticket's epoch is taken for that of its commit
 	NoRemainder     Flaw = "no-remainder"      // a lost part leaves nothing in the token
+	ListedDDL       Flaw = "listed-ddl"        // the end of a commit that ran DDL meets its ticket
 	MergeByID       Flaw = "merge-by-id"       // a part covers those with lower ids
 	MergeByEnd      Flaw = "merge-by-end"      // a part covers those whose commits end earlier
 )

@@ -52,7 +52,7 @@ const (
 	Note
 	// Pending is a ticket as the database gave it. Its transaction may not have ended.
 	Pending
-	// Committed is a ticket to which a node has added the end of its commit.
+	// Committed is a ticket to which a node has added the end of its commit. That ran no DDL.
 	Committed
 	// Many stands for every transaction from First to ID. Compact makes one of more tickets than a token has room for.
 	Many

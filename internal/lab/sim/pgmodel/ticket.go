@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/ticket"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -173,7 +174,24 @@ func (t *Ticketed) Commit(keys []*Key, done func(*Record)) {
 }
 
 func (t *Ticketed) commitOn(m *Member, keys []*Key, done func(*Record)) {
-	r := m.ending(t, m.change(keys, nil, m.tip().after))
+	t.commitRecord(m, m.change(keys, nil, m.tip().after), done)
+}
+
+// CommitWithDDL is Commit for a transaction that writes a row, and then alters all of them. It rolls back if it cannot.
+func (t *Ticketed) CommitWithDDL(done func(*Record)) {
+	r := t.member.rewrite(false)
+	if r == nil || len(r.Versions) == 0 {
+		t.Abort()
+		return
+	}
+	written := change(r.Versions[0])
+	written.Op, written.Row = origin.Invalidate, nil
+	r.Changes, r.MayAlter = []origin.Change{written}, true
+	t.commitRecord(t.member, r, done)
+}
+
+func (t *Ticketed) commitRecord(m *Member, r *Record, done func(*Record)) {
+	m.ending(t, r)
 	r.commits, t.keys = t.id, []*Key{}
 	for _, v := range r.Versions {
 		t.keys = append(t.keys, v.Key)
