@@ -53,6 +53,8 @@ type Options struct {
 	Complete Complete
 	// ReachedEtcd, if set, is called when etcd has first answered.
 	ReachedEtcd func()
+	// Seat is the one that the node takes, if that is free.
+	Seat uint16
 }
 
 // CheckChange is given the store's description before and after a change, marks included.
@@ -79,6 +81,7 @@ type Cluster struct {
 	checkReach   CheckReach
 	otherPrimary OtherPrimary
 	complete     Complete
+	wantedSeat   uint16
 	// agent is nil for a single node.
 	agent *agent
 
@@ -116,7 +119,7 @@ func Join(ctx context.Context, options Options) (*Cluster, error) {
 	c := &Cluster{
 		self: cfg.Self().ID, log: cmp.Or(options.Logger, slog.Default()), wish: nodeRecord{Node: cfg.Self(), Chooses: true},
 		changing: semaphore.NewWeighted(1), file: loadedFile(cfg), checkChange: options.CheckChange, checkReach: options.CheckReach, otherPrimary: options.OtherPrimary,
-		complete: options.Complete,
+		complete: options.Complete, wantedSeat: options.Seat,
 	}
 	c.config.Store(cfg)
 	c.confirmations.wanted, c.slowServer = make(chan struct{}, 1), make(chan struct{}, 1)

@@ -104,7 +104,7 @@ func (a *agent) defendName(ctx context.Context) error {
 }
 
 // register writes this node's record as Joining. It keeps the seat of an earlier run, or else
-// takes the lowest free one in its row.
+// takes the wanted one or the lowest free one in its row.
 func (a *agent) register(ctx context.Context) error {
 	id, row := a.cluster.self, a.cluster.config.Load().Self().Row()
 	var seat uint16
@@ -121,6 +121,9 @@ func (a *agent) register(ctx context.Context) error {
 			if node.Row() == row {
 				taken[node.Seat] = true
 			}
+		}
+		if wanted := a.cluster.wantedSeat; !taken[wanted] {
+			seat = wanted
 		}
 		for taken[seat] {
 			seat++

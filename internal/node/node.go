@@ -140,6 +140,7 @@ func run(ctx context.Context, cfg *config.Node, logger *slog.Logger, rig Rig) er
 	options := cluster.Options{
 		Config: cfg, Peers: peers{n, cfg}, Logger: logger, ReachedEtcd: func() { joining.reachedEtcd.Store(true) },
 		CheckChange: doctor.CheckChange, CheckReach: doctor.CheckReach, OtherPrimary: doctor.OtherPrimary, Complete: patroni.Complete,
+		Seat: dataDir.SavedSeat(),
 	}
 	stopWaiting := joining.serve(listeners[2].(*net.TCPListener), n.config.ServerTLS(), logger)
 	n.cluster, err = cluster.Join(ctx, options)

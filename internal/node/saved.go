@@ -9,7 +9,7 @@ import (
 // startSaving loads the rows in data_dir, if the node has one, and saves them from then on.
 func (n *node) startSaving() {
 	n.dataDir.Start(datadir.Options{
-		Cache: n.cache, Shards: len(n.cluster.View().Spec.Shards), Owner: n.rowsOwner, Logger: n.logger,
+		Cache: n.cache, Shards: len(n.cluster.View().Spec.Shards), Owner: n.rowsOwner, Seat: n.seatToKeep, Logger: n.logger,
 		Bytes: func() int64 { return n.memory.Stats().Bytes },
 	})
 }
@@ -28,4 +28,23 @@ func (n *node) rowsOwner() saved.Owner {
 		owner.Secrets = []string{""}
 	}
 	return owner
+}
+
+// seatToKeep is zero for a seat beyond the number of nodes in its row. A restart should close the gap that has left, which unbalances the groups.
+func (n *node) seatToKeep() uint16 {
+	m := n.cluster.View().Map
+	i, listed := m.Index(n.id)
+	if !listed {
+		return 0
+	}
+	self, inRow := m.Nodes[i], 0
+	for _, other := range m.Nodes {
+		if other.Row() == self.Row() {
+			inRow++
+		}
+	}
+	if int(self.Seat) >= inRow {
+		return 0
+	}
+	return self.Seat
 }

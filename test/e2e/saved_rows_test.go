@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -515,4 +516,31 @@ func TestALoneNodeWithSecretsKeepsItsRowsThroughACrash(t *testing.T) {
 	})
 	restart("first", `loaded the saved rows" shard=0 rows=10[01] `)
 	restart("second", "under another secret")
+}
+
+// A node's seat decides its slots, and nodes that stop give their seats up.
+func TestNodesWithSavedRowsKeepTheirSeatsInWhateverOrderTheyReturn(t *testing.T) {
+	t.Parallel()
+	c := deploySavers(t, layout{nodes: 4, settings: "copies: 2"})
+	c.awaitTripwire()
+	seats := func(asked *node) (seats map[string]uint16) {
+		var status admin.Status
+		eventually(t, func() error { return asked.fetch("/v1/status", &status) })
+		seats = map[string]uint16{}
+		for _, n := range status.Nodes {
+			seats[string(n.ID)] = n.Seat
+		}
+		return seats
+	}
+	before := seats(c.nodes[0])
+	slices.SortFunc(c.nodes, func(a, b *node) int { return int(before[b.name]) - int(before[a.name]) })
+	for _, n := range c.nodes {
+		c.stopNode(n)
+	}
+	for _, n := range c.nodes {
+		c.startNode(n)
+		if seat := seats(n)[n.name]; seat != before[n.name] {
+			t.Errorf("%s had seat %d, and has %d", n.name, before[n.name], seat)
+		}
+	}
 }

@@ -48,8 +48,8 @@ type Node struct {
 	HTTP  string `json:"http"`
 	Peer  string `json:"peer"`
 	State State  `json:"state"`
-	// Seat is the lowest number that was free in its Row when the node registered. It decides the node's
-	// group, and spreads keepers evenly.
+	// Seat is the lowest number that was free in its Row when the node registered, or else that of its saved rows.
+	// It decides the node's group, and spreads keepers evenly.
 	Seat uint16 `json:"seat"`
 	Zone Zone   `json:"zone,omitempty"`
 	// Local says that applications share the node's machine. They could starve a keeper, which would delay its whole shard.

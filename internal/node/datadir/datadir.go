@@ -49,7 +49,9 @@ type Options struct {
 	Shards int
 	Owner  func() saved.Owner
 	// Bytes is what the cache holds.
-	Bytes  func() int64
+	Bytes func() int64
+	// Seat is the one to ask for after a restart.
+	Seat   func() uint16
 	Logger *slog.Logger
 }
 
@@ -60,6 +62,7 @@ type Dir struct {
 	// claimed is closed once the first attempt to claim the directory has ended, with claimErr.
 	claimed  chan struct{}
 	claimErr error
+	seat     atomic.Uint32
 
 	// ctx ends all work. stopping asks for the last save, and ended says that nothing more will be done.
 	ctx             context.Context
@@ -91,7 +94,9 @@ func Open(path string) (*Dir, error) {
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.status.Problem = unanswered
 	go func() {
-		d.claimErr = d.disk.claim()
+		if d.claimErr = d.disk.claim(); d.claimErr == nil {
+			d.seat.Store(uint32(d.disk.readSeat()))
+		}
 		close(d.claimed)
 		<-d.ctx.Done()
 		d.disk.release()
