@@ -195,3 +195,28 @@ Its four applications took 0.40 cores (0.40 to 0.42), against 0.37 (0.33 to 0.42
 With mostly idle nodes the gap is in the nodes, and not in the client. The worse p99 is mostly the generator sending late, by 5 ms against 1.5.
 In 2 s of a scheduler's trace of the handlers, 119 of the 150 turns of over 1.2 ms were PostgreSQL's, and nodes and application waited behind them.
 Asking for idle priority for PostgreSQL changed nothing, so that is likely but not proved. Judge the p99 where the store has processors of its own.
+
+## What is left of a burst
+
+These are counts for each millisecond of one application of forty-apps.yaml, which makes ten reads in that time, less the same with no cache.
+
+| | Sleeps | `write` | `read` | `epoll_pwait` | `ppoll` | `timerfd_settime` |
+| --- | --- | --- | --- | --- | --- | --- |
+| Over sockets, at f5dac6ad | 1.19 | 1.97 | 1.0 | 2.9 | 1.02 | 0.53 |
+| Local reads | 0.02 | 0 | 0 | 0.03 | 0.01 | 0.03 |
+
+**Wrong guess: a read needs three wake-ups.** With callbacks it needs one, for its reply, as any socket does. By our estimate, that and the kernel's send are three fifths of the library's time.
+So these changes could take only the rest. The machine was too crowded to time each alone, so gains are counts, or come from one profile before and one after, scaled by the checker's share.
+
+| Change | What it removed |
+| --- | --- |
+| The receiver stays within one `RawConn.Read` (389496c9) | The `ppoll`, which was 1.5 to 1.9% |
+| Rows' prints for `Decode` are filed 64 at a time (98b29112), and hashed with AES (a4e2c958) | About half of 3.6% over sockets. They were 5.2% with local reads. |
+| Slots share equal lists of holders (1a903bad) | Three quarters of 1.7% |
+| One reading of the clock for a call, not four (0ececac5) | A third of 2.8% |
+| The alarm's goroutine does the upkeep itself (9be5132d) | One wake-up of two, 20 times a second |
+| The alarm is put off with over 64 reads in flight too (61dc2b39) | 333 wake-ups a second when replies take 10 ms, by a made-up clock |
+
+In a tight loop of local reads, where the prints' table stays in the processor's cache, neither change to the prints showed above the noise: 0.61 to 0.91 µs before, and 0.74 to 0.89 after.
+
+A session's multi-get still joins tokens once for each key that brings a new part, which is 3.6% of tramline.yaml's process. We left that, since joining later would put a second state into the session's rules.
