@@ -14,7 +14,7 @@ We had guessed only the first, and the model showed the second only once its pau
 
 | Design | `lost_s` |
 | --- | --- |
-| **Probation.** A node that is silent for three hedging delays, while another answers its reads, gets only pings until it has been prompt for a whole term. | 0.54; 0.25 |
+| **Probation.** A node that is silent for three hedging delays, while another answers its reads, gets only pings for a term, which each late ping prolongs. | 0.54; 0.25 |
 | **And its pongs meanwhile do not raise the round trip** | 0.02 |
 | The node tells clients that it is throttled | Not built. It would not cover a bad link, nor a node of release 0.5. |
 
