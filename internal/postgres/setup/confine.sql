@@ -223,7 +223,8 @@ BEGIN
   UPDATE freshet.shard s SET format = finish_setup.format WHERE s.format < finish_setup.format;
   SET LOCAL freshet.mending = on;
   FOR unused IN SELECT oid FROM pg_proc p WHERE pronamespace = 'freshet'::regnamespace AND proname ~ '^(passes|spells)_'
-      AND NOT EXISTS (SELECT FROM pg_depend WHERE refclassid = p.tableoid AND refobjid = p.oid) LOOP
+      AND NOT EXISTS (SELECT FROM pg_depend JOIN pg_proc used ON refclassid = used.tableoid AND refobjid = used.oid
+        WHERE (used.proname, used.pronamespace) = (p.proname, p.pronamespace)) LOOP
     EXECUTE pg_catalog.format('DROP FUNCTION %s', unused);
   END LOOP;
   IF freshet.unadmitted() THEN

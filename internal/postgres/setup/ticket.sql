@@ -97,10 +97,9 @@ BEGIN
 END
 $$;
 
--- The part that names a key, or NULL if none can. It fails for another shard's key.
+-- The part that names a key which has been checked, or NULL if that is too long.
 CREATE OR REPLACE FUNCTION freshet.keyed_ticket(whole text, key text) RETURNS text LANGUAGE sql
-  RETURN CASE WHEN freshet.check_key(key) AND octet_length(key) <= 96
-    THEN whole || '.' || translate(encode(convert_to(key, 'UTF8'), 'base64'), E'+/=\n', '-_') END;
+  RETURN CASE WHEN octet_length(key) <= 96 THEN whole || '.' || translate(encode(convert_to(key, 'UTF8'), 'base64'), E'+/=\n', '-_') END;
 
 -- The parts for some keys. If one is misspelled or they are too long, it returns the whole shard's, which is always right.
 CREATE OR REPLACE FUNCTION freshet.keyed_tickets(whole text, keys text[]) RETURNS text
@@ -110,9 +109,24 @@ DECLARE
   key   text;
 BEGIN
   FOREACH key IN ARRAY keys LOOP
-    parts := left(parts || ',' || freshet.keyed_ticket(whole, key), 514);
+    parts := left(parts || ',' || CASE WHEN freshet.check_key(key) THEN freshet.keyed_ticket(whole, key) END, 514);
   END LOOP;
   RETURN CASE WHEN length(parts) < 514 THEN substr(parts, 2) ELSE whole END;
+END
+$$;
+
+-- Statements that set the variable passes by the quick check of the variable key. The planner writes that check into them, which spares a call.
+-- They search the sorted prefixes by halves, since a transaction prepares all of each statement that it reaches.
+CREATE OR REPLACE FUNCTION freshet.quick_checks_sql(prefixes text[]) RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  half integer := cardinality(prefixes) / 2;
+BEGIN
+  IF half = 0 THEN
+    RETURN coalesce((SELECT format('passes := %s(key, freshet.open_buckets());', freshet.compile_key_check(prefix)) FROM unnest(prefixes) prefix), '');
+  END IF;
+  RETURN format('IF key COLLATE "C" < %L THEN %s ELSE %s END IF;', prefixes[half + 1] || ':',
+    freshet.quick_checks_sql(prefixes[:half]), freshet.quick_checks_sql(prefixes[half + 1:]));
 END
 $$;
 
@@ -121,19 +135,25 @@ $$;
 -- Every write pays for this. The usual call reads no table, and reaches few expressions, since each transaction prepares those anew.
 -- freshet.tickets_ready locks freshet.ticketed until the transaction ends. That brings in any move or set-up since it began,
 -- and makes a later release wait for it. So a bucket that the ticket finds open is not released before the commit.
-CREATE OR REPLACE FUNCTION freshet.ticket(VARIADIC keys text[] DEFAULT '{}') RETURNS text
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DO $do$
+BEGIN
+  EXECUTE format('CREATE OR REPLACE FUNCTION freshet.ticket(VARIADIC keys text[] DEFAULT ''{}'') RETURNS text
+    LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS %L', replace($$
 DECLARE
   mark   bigint;
   ticket text;
+  key    text;
+  passes boolean;
 BEGIN
   IF pg_is_in_recovery() THEN
     RAISE 'no ticket: this is a replica; call freshet.ticket in the transaction that writes' USING ERRCODE = 'read_only_sql_transaction';
   ELSIF (freshet.gives_tickets() AND freshet.tickets_ready(freshet.compiled())) IS NOT TRUE THEN
     PERFORM freshet.prepare_tickets();
   END IF;
-  IF freshet.commit_is_watched() AND NOT freshet.silence_is_proof(freshet.compiled()) AND NOT freshet.prepare_watch() THEN
-    RAISE 'no ticket: commits are not yet seen to wait for synchronous_standby_names, so the client will ask for a token' USING ERRCODE = 'object_not_in_prerequisite_state';
+  IF freshet.commit_is_watched() THEN
+    IF NOT freshet.silence_is_proof(freshet.compiled()) AND NOT freshet.prepare_watch() THEN
+      RAISE 'no ticket: commits are not yet seen to wait for synchronous_standby_names, so the client will ask for a token' USING ERRCODE = 'object_not_in_prerequisite_state';
+    END IF;
   END IF;
   BEGIN
     -- A sequence's record bears no transaction id in a savepoint that has not written, but a message's always does.
@@ -145,7 +165,9 @@ BEGIN
     END IF;
     ticket := concat_ws('.', freshet.ticket_head(freshet.compiled()), to_hex(mark), to_hex(pg_current_xact_id()::text::bigint));
     IF cardinality(keys) = 1 THEN
-      ticket := coalesce(freshet.keyed_ticket(ticket, keys[array_lower(keys, 1)]), ticket);
+      key := keys[1];
+      QUICK_CHECKS
+      ticket := coalesce(CASE WHEN passes THEN freshet.keyed_ticket(ticket, key) END, freshet.keyed_tickets(ticket, keys));
     ELSIF cardinality(keys) > 1 THEN
       ticket := freshet.keyed_tickets(ticket, keys);
     END IF;
@@ -158,7 +180,9 @@ BEGIN
         USING ERRCODE = 'FR003', HINT = 'Nothing was committed. Retry on the shard that has the key.';
   END;
 END
-$$;
+$$, 'QUICK_CHECKS', freshet.quick_checks_sql(ARRAY(SELECT prefix FROM freshet.tables ORDER BY prefix || ':' COLLATE "C"))));
+END
+$do$;
 
 -- For a client of ours that does not know whether it will get a ticket, and otherwise calls freshet.token after the commit.
 -- It returns NULL in place of an error. It leaves word for such a call in the same query, which then gives nothing, or judges the commit's own synchronous_commit.

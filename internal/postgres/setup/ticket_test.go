@@ -155,7 +155,7 @@ func TestATicketNamesKeysOnlyWhereItSafelyCan(t *testing.T) {
 		"'trips:2'":                       "trips:2",
 		"'trips:2', 'trips:4', 'trips:6'": "trips:2 trips:4 trips:6",
 		"VARIADIC '[5:5]={trips:2}'":      "trips:2",
-		"VARIADIC '{{trips:2}}'":          "*",
+		"VARIADIC '{{trips:2}}'":          "trips:2",
 		"'trips:02'":                      "*",
 		"'trips:2', 'rides:2', 'trips:4'": "*",
 		"'trips:2', NULL":                 "*",

@@ -1,0 +1,83 @@
+# Tickets: the writers' side
+
+[Tickets](tickets.md) replace a [recorded token's](recorded-tokens.md) second commit. This is how clients take them, how a store turns them on, and what they cost.
+
+## The switch
+
+Release 0.5's clients reject a ticket, even one that a neighbouring service passes on. So an upgraded shard gives none until the operator calls `freshet.switch_tickets(true)`.
+
+| Where to keep it | Verdict |
+| --- | --- |
+| A setting in each application | Every service must be changed twice. |
+| The nodes' file | An upgraded store's file and a new store's look alike, and a writer does not ask a node. |
+| A column of `freshet.shard` | It would stop subscribers of all tables, and cost each ticket a query. |
+| **A constant function** | Chosen. A dump keeps it, the planner folds it away, and replacing it renews the plans. |
+
+A first set-up turns it on only if the database shows no earlier set-up. A shard that is added asks the others, and stays off if none answers.
+To leave it always off would have failed the writes of a new store's SQL callers after a move. A database that is set up anew after `DROP SCHEMA freshet` cannot be told from a new store's.
+
+While it is off, `freshet.ticket` fails. A null would have given a careless caller a session that silently misses its write. Our clients call `freshet.try_ticket`, which returns null.
+
+## Tables without the bucket triggers
+
+We expected those to keep the call after the commit, since a release could come between a ticket and its commit. But a ticket already locks `freshet.ticketed` until its transaction ends, and checks its keys after that.
+So a release now waits for that lock, as it does for a table's writers. Either the ticket finds the bucket closed, and the client falls back to a token, or the release reads the write.
+That is one line, and it also covers a table that loses its triggers later, which a check at the set-up could not. `TestAReleaseWaitsForATicketOfATableWithoutTriggers` fails without it.
+
+## The Go client's query
+
+A commit is one simple query, in one of three forms. Each begins with a savepoint, so a refused ticket undoes nothing, and the next form is sent.
+
+| Form | Used |
+| --- | --- |
+| `SAVEPOINT; SELECT freshet.ticket(…); COMMIT` | Once the connection has had a ticket |
+| `SAVEPOINT; SELECT freshet.try_ticket(…); COMMIT; SELECT freshet.token(…)` | At first, and while there are none. The last call does nothing if the first gave a ticket. |
+| The same without `try_ticket` | When the set-up is old or missing |
+
+So a store with tickets off pays no round trip, and every error of a token is still reached by the same call. After a refusal a connection keeps to the second form for 1,000 tickets.
+
+| Dropped | Why |
+| --- | --- |
+| No savepoint, and a second trip for the token | A pooler may send that trip to a new primary, which would hide a loss. A missing function would undo the write. |
+| A function with no block of its own, whose savepoint the client rolls back (19c2ee76) | It saved 0.03 of a write and a transaction id. But the rollback also forgot that commits are known to wait, and learning that anew made each write cost 7.6. |
+| `CALL` in place of `SELECT` | It saved 0.04. From memory, `pg_stat_statements` does not fold a `CALL`'s constants before PostgreSQL 17, so each key would take an entry. |
+
+A ticket cannot see whether its commit waited. So under a quorum our clients get one only while the backend has evidence that commits wait, and only with warnings shown. Otherwise they take a token, which looks at the replicas.
+**One thing is no longer noticed:** a deferred trigger that lowers `synchronous_commit`. `SET CONSTRAINTS ALL IMMEDIATE` would show it, but changes what such triggers do.
+
+**`Session.Commit` still reads pgx's private fields.** Tickets change none of [the reasons](write-owns-the-transaction.md): `tx.Commit` does not show a cancelled wait's warning, cannot share a round trip, and fails when `BeginFunc` repeats it.
+
+The Node.js and Python packages may not rewrite a `COMMIT`, so they send the savepoint and `try_ticket` just before it. That replaces their round trip after it.
+They skip a transaction that has no id, whose commit would otherwise begin to wait for replicas.
+
+## rollout
+
+A ticket's position is its mark, so no position shows that a server has the commit. A lent replica must have replayed the mark, and then say that the transaction has ended.
+For `Get` and `List`, a ticket ages from the first snapshot of the primary that shows it ended, and not from its first sighting, which can precede the commit.
+With no node, a primary vouches for an earlier run's ticket by the note's reach and `pg_xact_status`. It cannot for a range of transactions, which some forty writes with no node's answer leave, so a restart then gives that session a needless alarm.
+
+## Cost
+
+`go test ./internal/postgres/setup -run '^$' -bench Ticket -benchtime 10s` gives the backend's processor time as a multiple of a write with no token, which is about 390 µs.
+That is PostgreSQL 18 with two replicas, on disk. Cells are the median and range of three runs, taken in turn with the first row's, on 32 cores with a load of 90 or more.
+
+| Version | `RETURNING freshet.ticket(key)` | `Session.Write` |
+| --- | --- | --- |
+| Before | 1.31 (1.30–1.33) | 2.45 (2.41–2.45) |
+| The client takes tickets | 1.36 (1.31–1.36) | 1.52 (1.51–1.53) |
+| The same, with tickets off | | 2.59 (2.57–2.60) |
+| **The key's check is one expression, and only our clients prepare the test of their query** | **1.30** (1.29–1.34) | **1.48** (1.47–1.55) |
+
+A write to an uncached table costs 0.77, so over that the last row is 1.7 and 1.9. **The targets of 1.2 and 1.5 are missed.**
+
+A ticket with no key already costs 1.20 to 1.26. In single runs of cut-down functions, the two stores took about 35 µs, the message and its rolled-back block 30, the tests of readiness 17, and the call itself 6.
+The profile is flat: most of it prepares expressions, which PostgreSQL does anew in each transaction. The client adds about 40 µs to parse and plan its `SELECT`, and 25 for the savepoint.
+
+| Tried, in single runs | Gain |
+| --- | --- |
+| The key's check written into the ticket | 0.06. Kept. The function is generated, and finds the table by halves, so that it prepares only one table's check. |
+| That check as one expression in a function of its own | 0.01 to 0.03 |
+| The same without its `search_path`, or with a regular expression | 0.01 more |
+| Reading the note's place once, fewer statements, and a cheaper spelling of the id | None |
+
+Our wrong guess was that the number of statements mattered. To reach 1.2, a ticket would have to do without its message or one of its stores, and [each is needed](tickets.md).
