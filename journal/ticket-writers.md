@@ -40,7 +40,7 @@ So a store with tickets off pays no round trip, and every error of a token is st
 | --- | --- |
 | No savepoint, and a second trip for the token | A pooler may send that trip to a new primary, which would hide a loss. A missing function would undo the write. |
 | A function with no block of its own, whose savepoint the client rolls back (19c2ee76) | It saved 0.03 of a write and a transaction id. But the rollback also forgot that commits are known to wait, and learning that anew made each write cost 7.6. |
-| `CALL` in place of `SELECT` | It saved 0.04. From memory, `pg_stat_statements` does not fold a `CALL`'s constants before PostgreSQL 17, so each key would take an entry. |
+| `CALL` in place of `SELECT` | It saved 0.04. We believe, but did not check, that PostgreSQL 16's `pg_stat_statements` would take an entry for each key. |
 
 A ticket cannot see whether its commit waited. So under a quorum our clients get one only while the backend has evidence that commits wait, and only with warnings shown. Otherwise they take a token, which looks at the replicas.
 **One thing is no longer noticed:** a deferred trigger that lowers `synchronous_commit`. `SET CONSTRAINTS ALL IMMEDIATE` would show it, but changes what such triggers do.
@@ -66,11 +66,12 @@ That is PostgreSQL 18 with two replicas, on disk. Cells are the median and range
 | Before | 1.31 (1.30–1.33) | 2.45 (2.41–2.45) |
 | The client takes tickets | 1.36 (1.31–1.36) | 1.52 (1.51–1.53) |
 | The same, with tickets off | | 2.59 (2.57–2.60) |
-| **The key's check is one expression, and only our clients prepare the test of their query** | **1.30** (1.29–1.34) | **1.48** (1.47–1.55) |
+| **The key's check is one expression, and only our clients prepare the test of their query** | **1.31** (1.30–1.32) | **1.51** (1.50–1.53) |
 
-A write to an uncached table costs 0.77, so over that the last row is 1.7 and 1.9. **The targets of 1.2 and 1.5 are missed.**
+A write to an uncached table costs 0.77, so over that the last row is 1.7 and 2.0. **The targets of 1.2 and 1.5 are missed.**
+The key's check fell from 0.12 to 0.06. But a ticket with no key rose from 1.20 to 1.25, and the only work that we added to it is the test of who calls. So a caller in SQL gains nothing in all.
 
-A ticket with no key already costs 1.20 to 1.26. In single runs of cut-down functions, the two stores took about 35 µs, the message and its rolled-back block 30, the tests of readiness 17, and the call itself 6.
+In single runs of cut-down functions, the two stores took about 35 µs, the message and its rolled-back block 30, the tests of readiness 17, and the call itself 6.
 The profile is flat: most of it prepares expressions, which PostgreSQL does anew in each transaction. The client adds about 40 µs to parse and plan its `SELECT`, and 25 for the savepoint.
 
 | Tried, in single runs | Gain |
