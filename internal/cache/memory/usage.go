@@ -121,11 +121,6 @@ func find(set uint64, h hash) (n note, shift int) {
 
 func (t missTable) set(h hash) *atomic.Uint64 { return &t[home(h.position(), len(t))] }
 
-func (t missTable) get(h hash) note {
-	n, _ := find(t.set(h).Load(), h)
-	return n
-}
-
 // change needs only the read lock. Of two changes to a set at the same instant, one may be lost. It returns the new note.
 func (t missTable) change(h hash, change func(note) note) note {
 	set := t.set(h)

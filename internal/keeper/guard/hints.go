@@ -12,7 +12,7 @@ import (
 
 // A fill goes where it will be read. Besides its askers, that is:
 //
-//   - Nobody, if they had the row and lacked only a proof. Otherwise a late feed would fill the network with rows that every node has, and stay late.
+//   - Nobody, if they had the row, and only their own feed is late. Otherwise that feed would fill the network with rows that every node has, and stay late.
 //   - The slot's homes alone, if one reader wanted it once, as with most fills of a warm cache.
 //   - Otherwise every holder, but for those whose link is congested.
 //
@@ -29,17 +29,17 @@ func (gd *Guard) narrow(now clock.Instant, g *grant, slot keyspace.Slot) bool {
 	if !ok || d.weight == 0 {
 		return false
 	}
-	// Permits are short in a cold start, when every node will soon want the row. Under a late stream a copy is of no use, since it has no proof.
-	warming := gd.rights.budget.Busy && !d.background
-	once := d.first && len(d.askers) == 1 && !warming && !gd.stream.Late(now)
+	// Under a late stream every holder needs the fill's own proof, which no copy has. Permits are short in a cold start, when every node will soon want the row.
+	late, warming := gd.stream.Late(now), gd.rights.budget.Busy && !d.background
+	once := d.first && len(d.askers) == 1 && !warming
+	forAll, forHomes := late || (!once && !d.held), !d.held
 	for _, n := range gd.nodes.All() {
+		isHome, keepsUp := slices.Contains(homes[:], n.ID()), !n.Congested() && !n.Backlogged()
 		switch {
 		case d.askedBy(n):
 			gd.sendResult(n, g)
 		case !n.Holds(slot):
-		case d.held:
-			d.narrowed = true
-		case slices.Contains(homes[:], n.ID()), !once && !n.Congested() && !n.Backlogged():
+		case forAll && keepsUp, forHomes && isHome:
 			gd.sendResult(n, g)
 		default:
 			d.narrowed = true

@@ -208,3 +208,26 @@ func TestAutoRisesWithNoRefillWhenNodesAreAddedAndNotWhenTrafficPauses(t *testin
 		t.Error(violation)
 	}
 }
+
+func TestAFillOfARowThatANodeWithALateFeedHoldsGoesToNoOther(t *testing.T) {
+	t.Parallel()
+	play(t, withCopies(placement.All, 100, 40_000), func(w *World) {
+		w.network.latency = ms / 10
+		w.readEvenly(w.store.Keys, ms, 3*time.Second)
+		late := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return len(n.process.runners) == 0 })]
+		w.network.drops = func(to *node, m protocol.Message) bool { return to == late && m.Report != nil && m.Report.Feed != nil }
+		w.pass(2 * time.Second)
+		var own, others int
+		w.network.watch = func(_, to placement.NodeID, m protocol.Message) {
+			if m.Result != nil && to == late.id {
+				own++
+			} else if m.Result != nil {
+				others++
+			}
+		}
+		w.readAll(cache.Bounded, onNode(late))
+		if w.network.drops = nil; own < 90 || others > monitorsReads {
+			t.Errorf("the late node was sent %d fills, and the others %d", own, others)
+		}
+	})
+}

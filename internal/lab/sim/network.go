@@ -24,6 +24,8 @@ type network struct {
 	ordered bool
 	// narrow has the nodes whose links take time for each row that they bring.
 	narrow map[*node]*narrowLink
+	// drops, if set, picks messages that are lost.
+	drops func(to *node, message protocol.Message) bool
 	// watch, if set, sees every message that is sent.
 	watch func(from, to placement.NodeID, message protocol.Message)
 }
@@ -58,6 +60,9 @@ func (w *World) send(from *node, toID placement.NodeID, message protocol.Message
 		w.counts.Copied++
 	}
 	message = w.withoutTickets(from, to, message)
+	if w.network.drops != nil && w.network.drops(to, message) {
+		return
+	}
 	if w.isCut(path{from: from, to: to}) || w.Chance(weather) {
 		return
 	}
