@@ -2,6 +2,7 @@ package cache
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -14,12 +15,17 @@ type relay struct {
 	ask  func()
 	mu   sync.Mutex
 	jobs []func(now clock.Instant)
+	// length is that of jobs.
+	length atomic.Int32
 }
+
+// mostRelayed bounds the misses that no gate has counted. Any more wait for the lock, which slows their clients.
+const mostRelayed = 64
 
 func (r *relay) add(job func(now clock.Instant)) {
 	r.mu.Lock()
 	r.jobs = append(r.jobs, job)
-	alone := len(r.jobs) == 1
+	alone := r.length.Add(1) == 1
 	r.mu.Unlock()
 	if alone {
 		r.ask()
@@ -28,7 +34,7 @@ func (r *relay) add(job func(now clock.Instant)) {
 
 // mayLock takes the shard's lock and reports true, unless a read that has just arrived would have to wait for it.
 func (s *shard) mayLock(w *waiter) bool {
-	if s.cache.relay.ask != nil && !w.dispatched {
+	if r := &s.cache.relay; r.ask != nil && !w.dispatched && r.length.Load() < mostRelayed {
 		return s.mu.TryLock()
 	}
 	s.mu.Lock()
@@ -64,6 +70,7 @@ func (c *Cache) AwaitRelayed(clockNow func() clock.Instant) {
 	c.relay.mu.Lock()
 	jobs := c.relay.jobs
 	c.relay.jobs = nil
+	c.relay.length.Store(0)
 	c.relay.mu.Unlock()
 	now := clockNow() // It must not be before any of them arrived.
 	for _, job := range jobs {

@@ -24,8 +24,10 @@ const (
 
 // loopLink is a connection in a loop. Only that loop touches it, apart from wake, abort, moveTo and deliver.
 type loopLink struct {
-	// mu is held by whoever steps the connection. Nobody waits for it: a loop that finds it taken comes back in its next round.
+	// mu is held by whoever steps the connection.
 	mu sync.Mutex
+	// turnedAway counts the rounds in a row in which the link's loop found mu taken.
+	turnedAway int
 	// loop is changed only by the loop that it names, to go to destination.
 	loop, destination atomic.Pointer[loop]
 	fd                int
@@ -67,12 +69,26 @@ func (l *loopLink) moveTo(to *loop) {
 	l.wake()
 }
 
+// claim takes the lock for the link's loop, or has that serve others and come back. A write takes a few rounds. After
+// many more its thread must have lost the processor, and to go on polling would only keep that from it.
+func (l *loopLink) claim() bool {
+	const mostRounds = 32
+	if !l.mu.TryLock() {
+		if l.turnedAway++; l.turnedAway < mostRounds {
+			return false
+		}
+		l.mu.Lock()
+	}
+	l.turnedAway = 0
+	return true
+}
+
 func (l *loopLink) handleWake(on *loop) {
 	if l.loop.Load() != on {
 		l.wake() // it has moved since
 		return
 	}
-	if l.catchUp(); !l.mu.TryLock() {
+	if l.catchUp(); !l.claim() {
 		l.wake()
 		return
 	}
@@ -106,7 +122,7 @@ func (l *loopLink) proceed() {
 }
 
 func (l *loopLink) handle(events reactor.Events) {
-	if l.catchUp(); !l.mu.TryLock() {
+	if l.catchUp(); !l.claim() {
 		return // epoll reports the events again
 	}
 	switch {
