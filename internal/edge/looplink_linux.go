@@ -204,28 +204,13 @@ func (l *loopLink) stepAt(now clock.Instant, input []byte) {
 	default:
 		l.watch(0)
 		if on := l.loop.Load(); s.canResume() && !s.awaitsTurn.Swap(true) {
-			l.queueForTurn(on)
+			// Clients that ask for little come first, and so do proofs and the feed on the node's own loop.
+			on.Later(func() {
+				s.awaitsTurn.Store(false)
+				l.handleWake(on)
+			})
 		}
 	}
-}
-
-// queueForTurn lets clients that ask for little come first. Misses make work for the node's loop, so after
-// a turn full of them that loop gives the next, once it has seen to proofs and the feed.
-func (l *loopLink) queueForTurn(on *loop) {
-	s, home := l.connection, l.connection.server.options.Loop
-	if home != nil && !on.borrowed && s.misses >= missesPerTurn {
-		home.Post(func() {
-			home.Later(func() {
-				s.awaitsTurn.Store(false)
-				l.wake()
-			})
-		})
-		return
-	}
-	on.Later(func() {
-		s.awaitsTurn.Store(false)
-		l.handleWake(on)
-	})
 }
 
 // turnsAreSlow reports whether the link's loop is swamped, or the one that answers its misses.
