@@ -226,8 +226,53 @@ With all three, on 32 quiet virtual cores. Microseconds, as medians of three tur
 All three aims are missed. What is left at depth 64 on one core, by a profile: the kernel's sockets 37%, waiting for memory 17%, copies 3%, the rules 4%, and 20% in dozens of small functions of the edge and the store, none over 1.1%.
 The rest was interrupts, and pages that were still being merged. The floor has only the first three. It parses 12 digits, hashes by one multiplication, and checks nothing.
 
+## One copy, and tokens
+
+`make compare-hits` replaced `test/hitcost`. These are µs of a server on one core, with 3 million rows of 650 bytes and a Zipf skew of 0.9, on a crowded virtual Xeon.
+They are medians of nine turns, whose ranges are within 20%. With a token, every read brought the same one of one part, which was then parsed each time.
+
+| | Batches of 1 | Of 10 | Of 32 | Valkey's over ours at 10; 32 |
+| --- | --- | --- | --- | --- |
+| Valkey 9 | 8.68 | 2.32 | 1.84 | |
+| `GET`: release 0.5; 5541e754 | 7.46; 7.30 | 1.51; 1.38 | 0.88; 0.83 | 1.68; 2.22 |
+| The Go client's frames | 8.14; 7.75 | 1.63; 1.46 | 0.99; 0.85 | 1.59; 2.16 |
+| Frames with a token | 8.69; 7.90 | 2.00; 1.73 | 1.36; 1.15 | 1.34; 1.60 |
+| `FCALL_RO get` with a token | 9.00; 8.55 | 2.10; 1.96 | 1.43; 1.31 | 1.18; 1.40 |
+| The floor | 6.61 | 0.98 | 0.47 | 2.37; 3.91 |
+
+On this processor 0.5 was already well ahead of Valkey, which it was not on the EPYC. So most of these ratios are the machine's, and our gain is 6 to 15%.
+
+With no sockets, and rows in the processor's cache, these are ns a hit in the best of 6,000 short runs. The medians are twice as high.
+
+| Change | `GET` | Frames | With a token |
+| --- | --- | --- | --- |
+| Before | 170 | 215 | 390 |
+| The edge writes the row straight from the store, and takes the reply back if it changed. Frames skip their table's type, and tokens their pool (8898ee91). | 148 | 160 | 297 |
+| Tickets, and other changes in between | 151 | 169 | 322 |
+| A partition's hot fields share one line (7f509004) | 149 | 162 | 322 |
+| A token that is the same as the last is not parsed or spelled again (9366bcbc) | 154 | 167 | 228 |
+
+The last helps only multi-gets, but those have two thirds of tramline.yaml's keys, where tokens took 6% of the nodes' time. The first commit also gave each loop its own line of each counter, which was not timed alone.
+
+Among 30 million rows on eight cores, batches of 32 went from 5.3 million hits a second (4.8 to 5.7) to 6.1 (5.3 to 6.1), with a seventh loop. Among 20 million, six loops went from 5.6 to 6.0. **The aim of 8 is missed.**
+
+A local multi-get now shares one reading of the clock, and hashes each key once: 650 ns a key became 415, among a million rows read evenly. A lone local read took 720 before and 758 after, in two processes side by side.
+**The aim of 167 is missed:** the floor's fetch and copy alone take that here. Sharing the clock also bred a bug, which 8f8b6186 fixed. A session could drop its token while the caller paused, and the old reading then passed an old row.
+
+| Tried and left | Result |
+| --- | --- |
+| Prefetching to the second cache; each record's exact length; groups of 16 (7add7d7e) | 0.81 to 0.87 µs against 0.79, in batches of 32 |
+| Huge pages from the first touch; for the index too (the same) | 0.84 and 0.81 against 0.83, for 15 and 31% more memory |
+| The first, among 20 million rows that had hardly any yet | 0.91 against 0.94. We think that the host's own pages are small. |
+| A record's first lines at once, and the rest two to four keys ahead (556d6238) | 0.91 to 0.98 against 0.93 |
+| No use counts, as a bound | 0.89 against 0.93 |
+
+**What stands in the way.** Of 0.83 µs at 32, the kernel has 0.35, waits for memory and the copy about 0.25, and our own code the rest, in thirty functions of under 3% each. The floor has a tenth of that code's time,
+since it hashes nothing, proves nothing and counts nothing. A token that differs from the last adds 0.3, over a third of it in parsing text.
+
 ## Wrong guesses
 
+- **That a hit among 30 million rows waits mostly for page tables.** Huge pages gained 3%.
 - **That io_uring would help at depth 1.** See the floor.
 - **That parsing does not matter**, as [network-loop](network-loop.md) concluded. It did not while
   the rest was slower; afterwards it was a seventh of a batch of cached keys.

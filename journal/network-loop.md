@@ -40,10 +40,11 @@ processor until the runtime's monitor notices. Systems without epoll use the net
 run against both.
 
 At first a node ran one loop fewer than it had processors, up to 16, and left TLS to the net package.
-Two later decisions changed that:
+Later decisions changed that:
 
 - Connections start on the one loop that also serves the node's peers and members, and spread towards
   that number only as loops get busy. See [node-cpu](node-cpu.md).
+- They have since left that loop again. See [hit-loops](hit-loops.md).
 - A TLS connection moves into a loop once its handshake is over. See [hit-path](hit-path.md#in-the-loops).
 
 ## Against the peers
