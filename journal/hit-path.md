@@ -256,7 +256,7 @@ The last helps only multi-gets, but those have two thirds of tramline.yaml's key
 
 Among 30 million rows on eight cores, batches of 32 went from 5.3 million hits a second (4.8 to 5.7) to 6.1 (5.3 to 6.1), with a seventh loop. Among 20 million, six loops went from 5.6 to 6.0. **The aim of 8 is missed.**
 
-A local multi-get now shares one reading of the clock, and hashes each key once: 650 ns a key became 415, among a million rows read evenly. A lone local read took 720 before and 758 after, in two processes side by side.
+A local multi-get now shares one reading of the clock, and hashes each key once: 650 ns a key became 415, among a million rows read evenly. A lone local read took 720 before and 758 after, in two processes side by side. Of one key, the best runs took 247 and 243.
 **The aim of 167 is missed:** the floor's fetch and copy alone take that here. Sharing the clock also bred a bug, which 8f8b6186 fixed. A session could drop its token while the caller paused, and the old reading then passed an old row.
 
 | Tried and left | Result |

@@ -325,7 +325,7 @@ func TestReadersNeverSeeAHalfWrittenEntry(t *testing.T) {
 //go:norace
 func cloneUnlocked(row []byte) []byte {
 	clone := make([]byte, len(row))
-	for i := range len(row) { //nolint:staticcheck // the detector sees any call of copy
+	for i := range len(row) { // the detector sees any call of copy
 		clone[i] = row[i]
 	}
 	return clone
