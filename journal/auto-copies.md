@@ -24,6 +24,17 @@ Both ask [another node before the origin](where-a-fill-goes.md). B is commit f70
 | Absorbed, from 55 s on | **Over 99%** | 98.8% |
 | Absorbed 20 s into the cold start | 79.8% | **85.2%** |
 
+`tramline.yaml --nodes 8 --apps 8 --scale 0.07 --cache-mb 150 --tick 1ms`, whose rows fit about three times. One run of all four side by side, on 16 processors.
+
+| | `all`, before | `2`, before | A, which chose 4 and then 2 | B |
+| --- | --- | --- | --- | --- |
+| Absorbed | 84.4% | 98.4% | **98.6%** | 97.8% |
+| Refused | 5.3% | 0.01% | **0.01%** | 0.53% |
+| Nodes' CPU time in 60 s | 70.8 s | 40.9 s | **42.7 s** | 64.4 s |
+| Seconds to 95% | Never | 30 | 24 | **20** |
+
+Where every node has room for every row, the two are the same. The six nodes of the problem refused no read under A once they had settled, in two runs.
+
 **The larger fleet.** `go test ./internal/lab/sim -run '^$' -bench LargerFleet -benchtime 1x` has 32 nodes in three zones, 30,000 rows read by Zipf's law at 0.8, no writes, and an origin limit of 5% of the reads. One seed.
 The monitors' reads are 0.32%.
 
