@@ -1,0 +1,111 @@
+# A node for ten times the feed
+
+**Problem.** One node of twenty should follow 640 shards and 400,000 changes a second on 3 cores, with horizons under 0.5 s.
+[On paper](ten-times.md) the first wall was its one thread. No machine of ours can run such a cluster, so nobody knew.
+
+Figures are from 16 cores of a virtual Xeon whose other 16 were overloaded. The same build differs by a fifth between runs.
+
+## The benchmark
+
+`internal/lab/tenfold` runs one whole node among hollow ones, over a synthetic store. Reads and writes are uneven, a fifth of the cold reads repeat a key,
+half of the batches carry a token, and every answer is checked for its bytes, its version and its age. The node's only seam is `node.Rig`.
+
+| Choice | Why |
+| --- | --- |
+| The store's head is a counter in shared memory, and not a function of the wall clock. | A process that heard late of a new rate would have had another store, and the check would blame the node. |
+| Hollow nodes follow the whole node's shards with their real caches, and are given no rows. | Made-up polls would have to track every change of the protocol. |
+| Only the whole node's shards have two keepers, unless `-partners` is set. | With all, the hollow nodes took 9 cores for the changes alone, and now 6 to 7. The whole node is spared about a tenth of its reports. |
+| It spins for PostgreSQL's round trips, and prints that apart. | Those costs are measured elsewhere, and no change here can lower them. |
+
+**On 16 cores the hollow nodes are full at 210,000 misses a second,** so that stage measures them. It needs 32.
+
+Two mistakes of the rig cost runs. With a log that never moved, a lone keeper never trusted its replica. And a client thread with no rate drew a gap of many seconds, and kept it into the next stage.
+
+## Where the time goes
+
+At 580499d5, 400,000 changes a second took 2.1 to 2.5 cores. The first wall was not the changes, but the misses beside them: horizons reached 3 s, and the collector ran six times a second.
+
+| Work, with no misses | Cores |
+| --- | --- |
+| Storing changes: waiting for the rows' memory, and copying | 0.55 |
+| Decoding; encoding | 0.30; 0.11 |
+| Reading and writing sockets | 0.21 |
+| Spun for PostgreSQL | 0.21 |
+| The collector and its barriers | 0.20 |
+| The keepers' steps, of which building reports is half | 0.26 |
+| A report's rules and its new view | 0.21 |
+
+## A tick by the peer
+
+The plan was one frame for each peer, with the rest of a report sent only when it changes. A peer already gets one packet for a tick, so what is left to save is the work on each of 38,000 reports a second.
+
+| Option | Gain | Verdict |
+| --- | --- | --- |
+| Send only the fields that differ from the last report on the connection (29c24a79, `BenchmarkTick`) | Encoding and decoding take 1.4 to 2.2 µs for 2.9 to 3.6, and 164 bytes for 344. That is 0.08 cores, and 2.5% of the feed's bytes. | Dropped. It needs state on each connection, and a second format beside release 0.5's. The trial also flatters it, since its `Source` never changes. |
+| Send only a position and commits, and skip the report's rules | At most 0.3 cores, by the profile | Not built. The rules that find rollbacks read the primary's latest word beside each piece, and that changes with every probe. |
+| Encode a commit once for all nodes | Under 0.05 cores, by the profile. Each node's copy of the row remains. | Not built |
+| **Keep whole reports, and make them cheaper** | See below | Chosen. The bytes are unchanged, and no message depends on an earlier one. |
+
+| Change | Its own gain |
+| --- | --- |
+| Varints are read and written a word at a time, and reports and polls are decoded in place. | A report with 16 commits is decoded in 3.9 µs for 6.0 to 6.4. Encoding gained nothing. |
+| A keeper's step works a report out once for all nodes, and passes over those that have everything. | In the profile, its feeding fell from 0.18 cores to 0.09. |
+| Over 128 shards are polled in ten turns. | 128 polls leave at once, and not 1,280. It saves no CPU time. |
+
+**Together these could not be told from noise** in the node's cores: 2.14 against 2.07, in one pair. The guess that reports were a large share was wrong.
+
+## Logs and heap
+
+The logs shared 48 MiB, which is 1.4 s of rows for 64 kept shards. Now each shard past 64 takes 3 MiB out of `memory`, up to an eighth. Half is for the logs, and half is the collector's slack.
+
+| Option | Why not |
+| --- | --- |
+| More than the 300 MB beside `memory` | A container that was sized by the manual would be killed. |
+| Borrow what rows have not used | Cold rows fill any memory in the end, and the logs would shrink just when the node is in full use. |
+| Go by the shards that the node keeps | That changes with the cluster, and the rows' memory is divided once. So the rule assumes 20 nodes. |
+
+A stream with a backlog can fill its share between two probes, and was then ended, with its log. Now it waits for the probe, for up to 250 ms at a time.
+
+Three alternating runs, with the same commit less all changes of this page:
+
+| | Without | With |
+| --- | --- | --- |
+| Nearly idle, cores | 0.55, 0.61, 0.60 | 0.60, 0.56, 0.64 |
+| 400,000 changes, cores | 1.84, 2.11, 2.20 | 1.81, 1.94, 1.93 |
+| Their oldest horizon, ms | 493, 619, 592 | 383, 414, 454 |
+| Collections a second | 3.7 to 4.0 | 0.3 |
+| With 210,000 misses and full hollow nodes: the oldest horizon, s | 2.7, 2.2, 3.3 | 1.1, 1.8, 2.4 |
+| Reads refused in 3 s of that | 2,381, 2,482, 5,485 | 0, 757, 1,158 |
+
+With 100,000 misses, which the hollow nodes can carry, the node took 2.66 cores, and its oldest horizon was 488 ms.
+
+PAUSE
+
+**A surge** of 600,000 commits a second for each node's keepers is more than the rig's nodes can take. After 6 s of it, all shards were fresh again within 11 s, and nearly all had dropped their entries.
+Without these changes that took 6 to 9 s: a stream that is ended starts again at the head, where one that waits works its backlog off. We could not make either build stay behind for good.
+The last shards seem to wait out the 8 s that a node allows for a scout, of which the rig has none. That was not shown.
+
+## A full link
+
+At the real size, on links of 185 MB/s, fills delayed the feed past the bound, and every read became a miss that added fills.
+
+| Change | Gain |
+| --- | --- |
+| Fills and copies get a ninth of a full link, and not half. | 1 MB of feed waits behind 128 KB of them, and not 1 MB. This is a count. |
+| The kernel holds 256 KB of unsent bytes (`TCP_NOTSENT_LOWAT`), and not megabytes. | Not measured: one machine has no narrow link. |
+| A node that is 0.9 s behind on a congested link is sent keys alone, until it is within 0.3 s. After a pause it has about as long to catch up with rows as it was away. | In the simulator, on a link that carries three quarters of the rows, it stays fresh. Before, it passed the bound within 6 s. |
+
+The first form of that rule failed its test. Only the keeper that a node followed judged it, so late reads turned to the other keeper, which sent the rows again.
+It also went by lateness alone, and would have cost entries while a node waited for a failover.
+
+## What is left
+
+| | Measured | Target | What stands in the way |
+| --- | --- | --- | --- |
+| A change, on a node that keeps no shard | 2.4 µs | 1 | Storing it takes 1.3, and the rest is the socket's copy, decoding, and a twelfth of a report. |
+| 640 shards that commit ten times a second | 0.6 cores, or 0.23 if it keeps none | 0.2 | Its 64 keepers answer 6,400 polls and make 2,000 probes a second. No part is over a sixth. |
+
+A change's row was already prefetched. In a loop that only stores uneven changes among 2 million rows, one takes 1.2 µs with no prefetch, 0.84 with that of its header, and 0.71 with today's.
+Fetching each row's body one change ahead gave 0.62. That is 4% of a change's whole cost, and was not kept. So on this machine the limit is nearer 0.6 µs than 0.4.
+
+In `tramline.yaml` the work of this page is about a sixth of the nodes' time: the codec 5.5%, peers' sockets 4%, reports and changes 4%, and feeding 1%. So it cannot bring them to 0.6 of release 0.5's.
