@@ -79,7 +79,7 @@ Three alternating runs, with the same commit less all changes of this page:
 
 With 100,000 misses, which the hollow nodes can carry, the node took 2.66 cores, and its oldest horizon was 488 ms.
 
-PAUSE
+**A pause** of 10 s, at half the size with as many shards kept, cost all 320 shards their entries, and the node was not fresh 12 s later. Now it drops none, and is fresh within 2 s. These are single runs.
 
 **A surge** of 600,000 commits a second for each node's keepers is more than the rig's nodes can take. After 6 s of it, all shards were fresh again within 11 s, and nearly all had dropped their entries.
 Without these changes that took 6 to 9 s: a stream that is ended starts again at the head, where one that waits works its backlog off. We could not make either build stay behind for good.
@@ -97,6 +97,11 @@ At the real size, on links of 185 MB/s, fills delayed the feed past the bound, a
 
 The first form of that rule failed its test. Only the keeper that a node followed judged it, so late reads turned to the other keeper, which sent the rows again.
 It also went by lateness alone, and would have cost entries while a node waited for a failover.
+
+## The larger fleet
+
+One node of 32 with two copies, 128 shards and 200,000 changes a second held 13.5 million of 300 million rows in 9.5 GB. 5,000 clients connected in 0.3 s.
+It took 0.41 cores for the changes, and 1.94 with 311,000 reads a second and 100,000 misses on all nodes. Its oldest horizon was 0.3 s, and no answer was wrong. The two client threads sent 28 ms late at p99, so that run says nothing of latency.
 
 ## What is left
 
