@@ -108,9 +108,11 @@ It took 0.41 cores for the changes, and 1.94 with 311,000 reads a second and 100
 | | Measured | Target | What stands in the way |
 | --- | --- | --- | --- |
 | A change, on a node that keeps no shard | 2.4 µs | 1 | Storing it takes 1.3, and the rest is the socket's copy, decoding, and a twelfth of a report. |
+| A million reads a second beside 400,000 changes, with no misses | 4.0 to 4.5 cores; a p99 of 100 to 140 ms | 5; 1 ms | The hollow nodes were nearly full, and the clients sent 9 to 14 ms late. At half the feed the p99 was 30 to 44 ms. |
 | 640 shards that commit ten times a second | 0.6 cores, or 0.23 if it keeps none | 0.2 | Its 64 keepers answer 6,400 polls and make 2,000 probes a second. No part is over a sixth. |
 
 A change's row was already prefetched. In a loop that only stores uneven changes among 2 million rows, one takes 1.2 µs with no prefetch, 0.84 with that of its header, and 0.71 with today's.
 Fetching each row's body one change ahead gave 0.62. That is 4% of a change's whole cost, and was not kept. So on this machine the limit is nearer 0.6 µs than 0.4.
 
 In `tramline.yaml` the work of this page is about a sixth of the nodes' time: the codec 5.5%, peers' sockets 4%, reports and changes 4%, and feeding 1%. So it cannot bring them to 0.6 of release 0.5's.
+In two pairs of short runs they took 17.9 and 16.3 s with these changes, and 16.3 and 17.9 without.
