@@ -65,17 +65,48 @@ The first plan was to save nothing until the node is warm. That skipped whole pe
 The first loads gave up at one failed survey, but nodes that start together can use up a member's senders, so they now ask again for 4 s.
 
 ## Who saves, and how often
-Saving 2 GB every 30 s writes 5.8 TB a day. The losses below are from a model of one Tramline shard after a crash of all nodes, at the mean age of a file. Only the last design was built.
+Saving 2 GB every 30 s writes 5.8 TB a day. The losses below are from a model of one Tramline shard after a crash of all nodes, at the mean age of a file: half a period, and for the last design the 33 s of its save too. Only the last design was built.
 
 | Design, for 20 nodes of 2 GB | TB a day, each | Rows kept | `lost_s` of the refill | Besides |
 | --- | --- | --- | --- | --- |
 | All save, every 30 s | 5.8 | 86% | 0.02 | It wears out a disk. |
 | A shard's two keepers save it, every 30 s | 0.6 | 86% | 0.02 | Each node then copies 1.8 GB, for 10 s at 185 MB/s, while it is cold. |
-| **All save, at 20 MB/s** | 1.7 | 64% | 0.12 | A clean stop saves anew, and keeps 99%. |
+| **All save, at 20 MB/s** | 1.7 | 50% | 0.22 | A clean stop saves anew, and keeps 99%. |
 
 Keepers alone also fail where it matters most. With two copies on 32 nodes a keeper holds a sixteenth of its shard, since slots cut across shards. Larger fleets change each row less often, so they lose less by a long period.
 
 ## Figures
 All are from a crowded machine of 32 cores. No answer was wrong.
 
-@@FIGURES@@
+**Six nodes end and start at once,** with three shards and 6,000 reads a second under an origin limit of 256. One build (206eec30) ran without and with `data_dir` in turn, at a load average of 140 to 330.
+
+| Seconds of traffic refused | Without | With |
+| --- | --- | --- |
+| `SIGTERM` | 2.00, 2.52, 1.64 | 0.49, 0.68, 0.04 |
+| `SIGKILL`, with files 17 s old | 1.93, 2.75, 1.71 | 1.81, 0.31, 0.31 |
+
+`workloads/tramline-restart.yaml` met its limits at scale 0.1. An earlier run at 0.25, in which the generator fell behind, refused 37.5% around the crash against a limit of 37%, and one read in calm time.
+
+**Loading** 3 million rows, or 1.9 GB, from the page cache took 2.5 s on four loaders, and 8.7 s of CPU. Inserting took 5.3 s of that, decrypting 0.8 and reading 0.4, so the rules and decoding add a third. Catching up took 0.4 s more.
+At that rate 12 GB need 55 s of CPU, or 18 s on three cores, if the disk gives 700 MB/s. That size was not run. A stop saved the 1.9 GB in 4 to 5.5 s, on one core.
+
+**Seats.** With two copies on eight nodes, 26% of the saved rows were of slots that their node no longer held, since seats went by the order of return. With the seat saved too, none was.
+Slots also follow a node's name, so a pod with a new name finds only part of its rows, unless it holds all slots.
+
+**A zone that returns after 20 s** had files 36 s old, and copied 38% of its entries, which misses the target of 25%. It loaded 16,500 and copied 10,000 of 26,600, so nothing came twice:
+a quarter of the saved rows had changed, and the rest were new. Only a shorter period would help, and the disk's wear rules that out.
+
+**A save's effect on the p99** was lost in the machine's noise, until a patched node saved only in the first half of each second, and the halves were compared. It held 1.9 GB on four cores, under 35,000 reads and 2,000 writes a second, with a p99 of 0.5 to 1.2 ms.
+
+| The save | Change of the p99, in each run |
+| --- | --- |
+| Does nothing | -3% |
+| Scans and encrypts 150 MB/s | +3% |
+| And writes, leaving the flush to the kernel, later and on other cores | +6% |
+| And syncs every 8 MB | +19%, +90%, +42%; at 50 MB/s +28%, +27% |
+| The same on a thread of its own; under `SCHED_IDLE` | +51%; +17% |
+| Begins to flush each block at once, at 150 MB/s; with the syncs too; each megabyte | +18%; +47%, -14%; +36% |
+| Begins to flush each block at once, at 60 MB/s, with the syncs too | +15% |
+| **The same, with one sync at the end** | @@LAST@@ |
+
+The guess had been Go's scheduler, or the partitions' locks. It is the flush. The slower rate makes a file of 2 GB 20 s older.

@@ -11,11 +11,8 @@ import (
 	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
-// peakRate is the most bytes a second that a periodic save writes. It takes about a fifth of a core.
-const peakRate = 150e6
-
-// A periodic save syncs each file after syncBytes. A sync of gigabytes would seem to hang, and those pages count against a container's memory.
-const syncBytes = 8 << 20
+// peakRate is the most bytes a second that a periodic save writes. At 150 MB/s, reads had a p99 a third higher meanwhile.
+const peakRate = 60e6
 
 // A save waits this long for its shards to have a place, as they lack for a moment when their keepers change.
 const placePatience = 500 * time.Millisecond
@@ -63,7 +60,7 @@ func (d *Dir) save(why occasion) {
 		d.progress.Add(1)
 		files[shard], err = os.OpenFile(d.disk.file(shard)+newSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 		if why == periodic {
-			return &syncingWriter{file: files[shard]}, err
+			return &flushingWriter{file: files[shard]}, err
 		}
 		return files[shard], err
 	})
@@ -146,15 +143,18 @@ func (d *Dir) finish(file *os.File, shard keyspace.Shard, err error, why occasio
 	return err
 }
 
-type syncingWriter struct {
-	file     *os.File
-	unsynced int
+// flushingWriter sends each block on to the disk. To flush megabytes at once delays reads, and a sync of gigabytes would seem to hang.
+type flushingWriter struct {
+	file             *os.File
+	written, flushed int64
 }
 
-func (w *syncingWriter) Write(block []byte) (n int, err error) {
+func (w *flushingWriter) Write(block []byte) (n int, err error) {
 	n, err = w.file.Write(block)
-	if w.unsynced += n; err == nil && w.unsynced >= syncBytes {
-		w.unsynced, err = 0, w.file.Sync()
+	w.written += int64(n)
+	if wholePages := w.written - w.written%int64(os.Getpagesize()); wholePages > w.flushed {
+		beginFlush(w.file, w.flushed, wholePages)
+		w.flushed = wholePages
 	}
 	return n, err
 }
