@@ -107,6 +107,6 @@ a quarter of the saved rows had changed, and the rest were new. Only a shorter p
 | The same on a thread of its own; under `SCHED_IDLE` | +51%; +17% |
 | Begins to flush each block at once, at 150 MB/s; with the syncs too; each megabyte | +18%; +47%, -14%; +36% |
 | Begins to flush each block at once, at 60 MB/s, with the syncs too | +15% |
-| **The same, with one sync at the end** | @@LAST@@ |
+| **The same, with one sync at the end** | **-2%**, in the only run |
 
-The guess had been Go's scheduler, or the partitions' locks. It is the flush. The slower rate makes a file of 2 GB 20 s older.
+The guess had been Go's scheduler, or the partitions' locks. It is the flush. Single runs differ by more than the target of 10%, so the last row is no proof that it is met. The slower rate makes a file of 2 GB 20 s older.
