@@ -157,7 +157,7 @@ func (s *fills) resulted(now clock.Instant, result *protocol.Result) {
 		entry, unclaimed.Epoch = &unclaimed, r.Epoch
 	}
 	if result.ByPrimary {
-		s.feed.HeardPrimary(now)
+		s.feed.HeardPrimary(now, entry.Lower)
 	}
 	meta, usable := s.feed.Recognize(l, entry, result.OwnHorizon)
 	if result.LastCommit != 0 {

@@ -126,9 +126,18 @@ func (s *Shard) prefetch(changes []origin.Change, later []origin.Commit) int {
 }
 
 // HeardPrimary must come before any use of a position that was checked on a primary.
-func (s *Shard) HeardPrimary(now clock.Instant) {
-	s.primaryAt = now
+func (s *Shard) HeardPrimary(now clock.Instant, position wal.LSN) {
+	s.primaryAt, s.primaryThrough = now, max(s.primaryThrough, position)
 	s.sayByPrimary()
+}
+
+// heardReplica comes before a feed that was checked on a replica, which shows a catalog change before it passes it.
+// Once that covers every position from a primary, none is in doubt. Otherwise one fill from the primary
+// would have each read of an own write ask for a round of probes, for two seconds.
+func (s *Shard) heardReplica(through wal.LSN) {
+	if through >= s.primaryThrough || flaw.On(flaw.AnyReplicaFeed) {
+		s.primaryAt = 0
+	}
 }
 
 func (s *Shard) sayByPrimary() {

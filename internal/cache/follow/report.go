@@ -105,7 +105,9 @@ func (ks *Keepers) takeScouted(now clock.Instant, k *Link, piece *protocol.Scout
 func (ks *Keepers) takeFeed(now clock.Instant, k *Link, report *protocol.Report) {
 	feed := report.Feed
 	if report.Source.Primary {
-		ks.shard.HeardPrimary(now)
+		ks.shard.HeardPrimary(now, feed.To)
+	} else {
+		ks.shard.heardReplica(feed.To)
 	}
 	wasBehind := ks.Behind(now)
 	ks.beforeFeed(now, feed)

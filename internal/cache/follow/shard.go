@@ -74,6 +74,8 @@ type Shard struct {
 	awaited     []awaitedCommit
 	// primaryAt is the last feed or fill that came from a primary, and scoutedAt the last piece from a scout.
 	primaryAt, scoutedAt clock.Instant
+	// primaryThrough is the highest position that such a feed or fill has had.
+	primaryThrough wal.LSN
 }
 
 type sighting struct {

@@ -78,7 +78,7 @@ func (ks *Keepers) chooseSource(now clock.Instant) {
 	mustSkip := gapPays && !slices.ContainsFunc(ks.links, func(k *Link) bool { return ks.mayContinue(now, k) })
 	if mustSkip && !freshest.stream.surveying {
 		if freshest.source.Primary {
-			ks.shard.HeardPrimary(now)
+			ks.shard.HeardPrimary(now, freshest.head)
 		}
 		ks.shard.skipTo(freshest.head, ks.trusts(freshest))
 		if s := ks.shard; s.next.Applied == freshest.head {

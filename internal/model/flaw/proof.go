@@ -30,3 +30,8 @@ const (
 	Acks       Flaw = "acks"       // the primary's lock is enough while another keeper may go by a majority
 	NamedLock  Flaw = "named-lock" // the lock of a newly named primary is relied on at once
 )
+
+// The flaws of the rules that spare a read some probes.
+const (
+	AnyReplicaFeed Flaw = "any-replica-feed" // any feed from a replica clears the doubt about positions that were checked on a primary
+)
