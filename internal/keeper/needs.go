@@ -30,8 +30,10 @@ func (n *needs) Haste(member int) prober.Haste {
 		return prober.Regular
 	case n.nodes.Waiting() || n.guard.AwaitsReplay():
 		return prober.Awaited
-	case !log.Ready() || n.nodes.Following() && log.HoldsCommits():
+	case !log.Ready() || (n.nodes.Following() && n.stream.HoldsOlderCommits()):
 		return prober.Held
+	case n.nodes.Following() && log.HoldsCommits():
+		return prober.Young
 	}
 	return prober.Regular
 }

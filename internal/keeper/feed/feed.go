@@ -14,10 +14,8 @@ const (
 	// feedWindow is how many bytes may be on their way to one node. A slow node gets no more until it says
 	// that it has applied them, so nothing queues up for it here.
 	feedWindow = 4 * protocol.PollAfterBytes
-	// Tick paces all that no read waits for. At each multiple of it every keeper of a node reads its
-	// stream, probes once and feeds, so that they share their wake-ups and a peer gets one packet.
-	// A read that needs more asks for it, and waits for no tick.
-	Tick = 20 * time.Millisecond
+	// Tick paces the feed that no read waits for.
+	Tick = prober.Tick
 	// A tick's feed comes after the stream has been read, and waits a little for the probe.
 	feedAfterTick, feedPatience = time.Millisecond, 4 * time.Millisecond
 )
@@ -77,7 +75,7 @@ func (f *Feed) nextFeed(now clock.Instant, n *Node) *protocol.Feed {
 		return nil
 	}
 	due := n.fedAt.Add(-feedAfterTick).Next(Tick).Add(feedAfterTick)
-	if l.HoldsCommits() {
+	if f.stream.ValidatesSoon() {
 		due = due.Add(feedPatience)
 	}
 	overdue := n.scanned < n.tickEnd && n.tickEnd <= l.Checked
@@ -100,7 +98,7 @@ func (f *Feed) nextFeed(now clock.Instant, n *Node) *protocol.Feed {
 	n.unapplied.take(to, bytes)
 	if n.sent = to; to == l.Checked && bytes > 0 && now >= due {
 		n.fedAt, n.tickEnd = now, 0
-		if l.HoldsCommits() {
+		if f.stream.ValidatesSoon() {
 			n.tickEnd = l.Records[len(l.Records)-1].End
 		}
 	}

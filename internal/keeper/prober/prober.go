@@ -52,7 +52,9 @@ type Haste uint8
 const (
 	// Regular says that nothing waits, so the next round will do.
 	Regular Haste = iota
-	// Held says that commits wait, and no read waits for them.
+	// Young says that commits wait which the stream's source has replayed since its last answer, and no read waits for them.
+	Young
+	// Held says that older commits wait, and no read waits for them.
 	Held
 	// Awaited says that reads wait for commits which the stream has brought.
 	Awaited

@@ -9,6 +9,12 @@ import (
 
 const (
 	Interval = 100 * time.Millisecond
+	// Tick paces all that no read waits for. At each multiple of it every keeper of a node reads its
+	// stream, probes once and feeds, so that they share their wake-ups and a peer gets one packet.
+	// A read that needs more asks for it, and waits for no tick.
+	Tick = 20 * time.Millisecond
+	// A probe that left less than tickLead before a tick serves for it. The commits that it missed show that much later at worst.
+	tickLead = 6 * time.Millisecond
 	// A member that is marked out is asked less often while it fails. One that answers may begin to take writes,
 	// and the staleness bound leaves only one Interval to notice that.
 	outInterval = 500 * time.Millisecond
@@ -106,6 +112,8 @@ func (pr *Prober) probeDue(now clock.Instant, member int, needs Needs) clock.Ins
 		return again(awaitedGap)
 	case Held:
 		return again(heldGap)
+	case Young:
+		return min(regular, p.sent.Add(tickLead).Next(Tick))
 	case Regular:
 	}
 	return regular
@@ -113,3 +121,6 @@ func (pr *Prober) probeDue(now clock.Instant, member int, needs Needs) clock.Ins
 
 // Moved says that a member's stream has shown it further on, so that asking again is worth while.
 func (pr *Prober) Moved(now clock.Instant, member int) { pr.members[member].stalledSince = now }
+
+// Busy reports whether a member's probe is under way.
+func (pr *Prober) Busy(member int) bool { return pr.members[member].inFlight }

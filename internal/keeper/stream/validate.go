@@ -135,3 +135,13 @@ func (rd *Reader) ValidationNeeds(member int) bool {
 	owns := rd.ledger.Leadership.IsPrimary(member) && rd.ledger.Continuity.Owned() < min(rd.log.Head, rd.ledger.Member(rd.stream.member).Replayed)
 	return member == rd.stream.member || secures || awaitsReplay || owns
 }
+
+// HoldsOlderCommits reports whether commits that the source had at its last answer are still not validated.
+func (rd *Reader) HoldsOlderCommits() bool {
+	return len(rd.log.Between(rd.log.Checked, rd.ledger.Member(rd.stream.member).Replayed)) > 0
+}
+
+// ValidatesSoon reports whether commits wait for a probe that is under way, or that will not wait for the next tick.
+func (rd *Reader) ValidatesSoon() bool {
+	return rd.log.HoldsCommits() && (rd.prober.Busy(rd.stream.member) || rd.HoldsOlderCommits())
+}
