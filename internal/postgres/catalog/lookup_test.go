@@ -253,10 +253,10 @@ func TestAMigrationOutdatesTheLookUpsThatItConcerns(t *testing.T) {
 		reading, err := reader.Read(t.Context(), conn)
 		shardtest.Must(t, err)
 		run(reading.SignSQL())
-		sign := run(catalog.ExecuteSign)
+		sign := run(catalog.ExecuteReplicasSign)
 		pgtest.Exec(t, primary, c.change)
 		shardtest.Must(t, shard.CatchUp(t.Context()))
-		if run(catalog.ExecuteSign) == sign || probe() == reading.Catalog.Fingerprint || probe() != onPrimary() {
+		if run(catalog.ExecuteReplicasSign) == sign || probe() == reading.Catalog.Fingerprint || probe() != onPrimary() {
 			t.Errorf("the replica's sign or fingerprint missed: %s", c.change)
 		}
 		run(catalog.DeallocateSign)

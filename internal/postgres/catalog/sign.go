@@ -7,21 +7,27 @@ import (
 	"strings"
 )
 
-// ExecuteSign returns one row, which differs from the last if the fingerprint or the epoch may, or if something has become Unsettled.
+// ExecuteSign returns some rows, which differ from the last if the fingerprint or the epoch may, or if something has become Unsettled.
 // Its cost does not grow with the number of partitions or columns.
 //
 // The server parses a prepared statement again once a relation that it names has been invalidated,
 // and 'now' is fixed at parsing. A replica sends out a commit's invalidations before its replay position
 // moves, and a primary before it releases the commit's locks or acknowledges it. Changes that hold no
 // lock against writers are read directly. What is left, such as a grant to a role, needs a fingerprint now and then.
-const ExecuteSign = "EXECUTE freshet_sign"
+const ExecuteSign = "EXECUTE freshet_sign_published;" + ExecuteReplicasSign
+
+// ExecuteReplicasSign is ExecuteSign for a replica. A table's place in the publication cannot change without an invalidation of that table.
+const ExecuteReplicasSign = "EXECUTE freshet_sign_rows;EXECUTE freshet_sign"
+
+// EndsSign reports whether a row is the last of a sign. That one begins with a time, and the others with a transaction id.
+func EndsSign(row []string) bool { return strings.Contains(row[0], ":") }
 
 // ExecuteAltering returns whether a transaction may be changing what the sign watches. One that has
 // flushed its commit counts until the sign shows the change, since it keeps its locks until then.
 const ExecuteAltering = "EXECUTE freshet_altering"
 
 // DeallocateSign undoes PrepareSign.
-const DeallocateSign = "DEALLOCATE freshet_sign; DEALLOCATE freshet_altering; DEALLOCATE freshet_unsettled"
+const DeallocateSign = "DEALLOCATE freshet_sign; DEALLOCATE freshet_sign_rows; DEALLOCATE freshet_sign_published; DEALLOCATE freshet_altering; DEALLOCATE freshet_unsettled"
 
 const (
 	// A vacuum has such a lock, but no transaction id. A change of a schema, a publication or an event trigger has no
@@ -37,10 +43,11 @@ SELECT EXISTS (SELECT FROM locks WHERE database = (SELECT oid FROM pg_database W
     WHERE xmax <> '0' AND age(xmax) <= age(pg_snapshot_xmin(pg_current_snapshot())::xid))`
 
 	// The relations have a query of their own, since the server walks the whole of one that has subqueries at each execution.
-	// The common part calls no function and has no aggregate, each of which is looked up and set up anew at each execution.
-	signSQL = `PREPARE freshet_sign AS SELECT 'now'::timestamptz, ARRAY(SELECT xmin FROM freshet.shard), ARRAY(SELECT xmin FROM pg_db_role_setting),
-  ARRAY(SELECT ARRAY[xmin, xmax] FROM pg_publication WHERE pubname = 'freshet'),
-  ARRAY(SELECT ARRAY[xmin, xmax] FROM pg_publication_rel WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'freshet'))%s
+	// The common part has no subquery, function, aggregate or array, each of which is looked up and set up anew at each execution.
+	signSQL = `PREPARE freshet_sign_published AS SELECT xmin, xmax FROM pg_publication_rel WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'freshet');
+PREPARE freshet_sign_rows AS SELECT xmin, xmin FROM freshet.shard UNION ALL SELECT xmin, xmin FROM pg_db_role_setting
+  UNION ALL SELECT xmin, xmax FROM pg_publication WHERE pubname = 'freshet';
+PREPARE freshet_sign AS SELECT 'now'::timestamptz%s
 FROM (SELECT WHERE true OR ARRAY['freshet.ownership'::regclass, %s] IS NULL) named`
 
 	sumOfIDs = ",\n  (SELECT sum(xmin::text::bigint + xmax::text::bigint) FROM "

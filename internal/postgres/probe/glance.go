@@ -95,6 +95,9 @@ func (s *connection) glance(ctx context.Context, question origin.Question, due b
 			return false, r.err
 		}
 		s.interlock.take(s, r, s.primary)
+	}
+	// The catalog is that of the basis, so the first positions bound it too. Only a primary's snapshot needs later ones.
+	if s.primary {
 		after = r.movedPositions(last.before)
 	}
 	if !before.continues(last.before) || !after.continues(last.before) {
@@ -141,9 +144,9 @@ func (s *connection) glanceScript(question origin.Question, withSenders, withCon
 	if !withSign {
 		return []string{sql}
 	}
-	sql += s.watch.signAlone() + ";" + s.interlock.statements(s) + positions
+	sql += s.watch.signAlone(s) + ";" + s.interlock.statements(s)
 	if s.primary {
-		return []string{sql}
+		return []string{sql + positions}
 	}
 	return []string{sql, "IDENTIFY_SYSTEM"}
 }

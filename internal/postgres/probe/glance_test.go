@@ -113,7 +113,7 @@ func TestTheSignShowsDDLThatCommitsDuringItsTransaction(t *testing.T) {
 	_, err := p.session.exchange(t.Context(), []string{"BEGIN; EXECUTE freshet_primary; EXECUTE freshet_snapshot; EXECUTE freshet_altering"})
 	shardtest.Must(t, err)
 	shard.Exec("ALTER TABLE trips ADD extra int")
-	r, err := p.session.exchange(t.Context(), []string{p.session.watch.signAlone()})
+	r, err := p.session.exchange(t.Context(), []string{p.session.watch.signAlone(p.session)})
 	shardtest.Must(t, err)
 	if r.sign() == p.session.watch.sign {
 		t.Error("the sign is as it was")

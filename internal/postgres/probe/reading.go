@@ -222,7 +222,7 @@ func (s *connection) script(question origin.Question, withStandbys, withRest boo
 		second = restSQL + ";" + second
 	}
 	if s.setUp {
-		second = s.watch.statements(s.query, s.relations) + ";" + s.interlock.statements(s) + second
+		second = s.watch.statements(s) + ";" + s.interlock.statements(s) + second
 	}
 	return []string{first, second, "IDENTIFY_SYSTEM"}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/postgres/catalog"
 )
 
 // reply hands out the rows of a probe in order. After a mistake it gives zeros and keeps err.
@@ -93,8 +94,17 @@ func (r *reply) time(text string) origin.ServerTime {
 	return origin.ServerTime(t.UnixMicro())
 }
 
-// sign reads the row of catalog.ExecuteSign.
-func (r *reply) sign() string { return strings.Join(r.row(1), " ") }
+// sign reads the rows of catalog.ExecuteSign.
+func (r *reply) sign() string {
+	var values []string
+	for r.err == nil {
+		row := r.row(1)
+		if values = append(values, row...); catalog.EndsSign(row) {
+			break
+		}
+	}
+	return strings.Join(values, " ")
+}
 
 // snapshot reads the row of freshet_snapshot, which gives the first unused id by the age of the first that there is.
 func (r *reply) snapshot(sample *origin.Sample) {

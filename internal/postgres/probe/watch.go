@@ -115,12 +115,12 @@ func (w *watch) exchange(ctx context.Context, s *connection, script []string) (*
 	return &reply{rows: append(r.rows, rest.rows...)}, nil
 }
 
-// statements returns what the next probe asks about a catalog of so many relations.
-func (w *watch) statements(query catalog.Query, relations int) string {
-	now, sql := time.Now(), catalog.ExecuteSign
+// statements returns what the next probe asks about the catalog.
+func (w *watch) statements(s *connection) string {
+	now, sql := time.Now(), s.signSQL()
 	w.due = !w.paused && (w.unsettled.Any || !now.Before(w.dueAt))
 	if w.due {
-		w.intervals = max(1, relations/relationsPerInterval)
+		w.intervals = max(1, s.relations/relationsPerInterval)
 	}
 	w.rootsDue = w.intervals > 1 && !w.paused && (w.due || !now.Before(w.rootsAt))
 	if w.rootsDue {
@@ -130,7 +130,7 @@ func (w *watch) statements(query catalog.Query, relations int) string {
 	if w.due && w.reader.Wide() {
 		w.prelude, sql = sql+";"+catalog.ExecuteUnsettled, ""
 	} else if w.due {
-		sql += ";" + catalog.ExecuteUnsettled + ";" + query.Execute
+		sql += ";" + catalog.ExecuteUnsettled + ";" + s.query.Execute
 	}
 	return sql
 }
@@ -143,9 +143,17 @@ func (w *watch) rests() bool {
 }
 
 // signAlone is statements, for a watch that rests.
-func (w *watch) signAlone() string {
+func (w *watch) signAlone(s *connection) string {
 	w.due, w.rootsDue, w.prelude = false, false, ""
-	return catalog.ExecuteSign
+	return s.signSQL()
+}
+
+// signSQL changes with the role, so that a promotion is followed by a fingerprint.
+func (s *connection) signSQL() string {
+	if s.primary {
+		return catalog.ExecuteSign
+	}
+	return catalog.ExecuteReplicasSign
 }
 
 // take reads the rows of statements, and reports whether the fingerprint and epoch hold. If not, the probe must be repeated.
