@@ -10,7 +10,7 @@ import (
 	"github.com/freshet/freshet/internal/protocol"
 )
 
-// In each history c falls silent on a shard without the interlock, so no proof follows the fill.
+// In each history c falls silent on a shard without the interlock, so no proof follows the fill. Nor does the fill show a receiver.
 func TestAReplicaConfirmsItsOwnFillOnlyIfNothingSpeaksAgainstIt(t *testing.T) {
 	givenUp := wal.History{System: 7, Timeline: 2, Forks: []wal.Position{{Timeline: 1, LSN: 100}}}
 	giveUp := func(d *distant) {
@@ -68,7 +68,7 @@ func TestAReplicaConfirmsItsOwnFillOnlyIfNothingSpeaksAgainstIt(t *testing.T) {
 			if d.Step(d.now); (d.filling() == a) != h.primary || d.filling() == c {
 				t.Fatalf("member %d got the lease", d.filling())
 			}
-			d.Filled(d.now, d.last.ID, origin.Fill{Outcome: origin.Absent, Lower: 100, Upper: max(100, h.upper), Receiver: 7})
+			d.Filled(d.now, d.last.ID, origin.Fill{Outcome: origin.Absent, Lower: 100, Upper: max(100, h.upper)})
 			if h.after != nil {
 				h.after(d)
 			}
@@ -79,5 +79,23 @@ func TestAReplicaConfirmsItsOwnFillOnlyIfNothingSpeaksAgainstIt(t *testing.T) {
 				t.Errorf("it was served: %t", !h.served)
 			}
 		})
+	}
+}
+
+func TestAFillNeedsNoProbeIfItShowsTheReceiverThatThePrimaryHasShown(t *testing.T) {
+	for receiver, served := range map[origin.PID]bool{7: true, 8: false, 0: false} {
+		d := &distant{script: newScript(config.AcksPrimary, "a", "b")}
+		d.Keeper = New(d.now, d.config, 1, d)
+		for i := range d.samples {
+			d.samples[i].Locked, d.samples[i].Catalog = origin.Locks{true, true}, tripsIn(1)
+		}
+		d.samples[a].Standbys, d.samples[b].Receiver = []origin.Standby{{PID: 1, Name: "b"}}, 7
+		d.pass(2 * time.Second)
+		d.Receive(d.now, "node", protocol.Message{Want: &protocol.Want{Sent: d.now, Key: "trips:1", Wait: time.Second}})
+		d.Step(d.now)
+		d.Filled(d.now, d.last.ID, origin.Fill{Outcome: origin.Absent, Lower: 100, Upper: 150, Receiver: receiver})
+		if d.filling() != b || d.served("trips:1") != served {
+			t.Errorf("with receiver %d, member %d filled, and the row was served: %t", receiver, d.filling(), !served)
+		}
 	}
 }

@@ -317,7 +317,23 @@ func (gd *Guard) Filled(now clock.Instant, id origin.LeaseID, fill origin.Fill) 
 //  2. B is promoted, and C follows it. The second keeper, with the former list, releases a fill from C before it probes C again.
 //  3. The session's token lies past the fork, under the old timeline. With no quorum to excuse that, it is told of a loss.
 func (gd *Guard) releases(g *grant) bool {
-	return g.terms.Trusted && len(gd.config.FormerLists) == 0 && gd.ofItsRun(g) && gd.ledger.Durability.Release(g.member, g.fill.Upper)
+	if len(gd.config.FormerLists) > 0 || g.lease.Primary {
+		return false
+	}
+	if !gd.ledger.Durability.Secures() {
+		return gd.fromItsPrimary(g) && gd.ledger.Durability.ReleaseUnsecured(g.member, g.fill.Upper)
+	}
+	return g.terms.Trusted && gd.ofItsRun(g) && gd.ledger.Durability.Release(g.member, g.fill.Upper)
+}
+
+// fromItsPrimary reports whether a replica's fill itself shows what the probes after it would: that its log is of the run and
+// timeline which the terms name. A receiver has one connection for life, and a primary keeps its timeline for its whole run.
+func (gd *Guard) fromItsPrimary(g *grant) bool {
+	c, history := &gd.ledger.Continuity, gd.ledger.Leadership.History()
+	sameLog := g.terms.System == history.System && g.terms.Timeline == history.Timeline && g.terms.Booted == gd.ledger.Incarnation().Booted
+	sameReplica := gd.ledger.Member(g.member).Started == g.run && c.Verified(g.member)
+	direct := c.Accounts(g.member, g.fill.Receiver) || flaw.On(flaw.AnyReceiver)
+	return g.terms.Booted != 0 && sameLog && sameReplica && direct && gd.ledger.Problem() == ""
 }
 
 // ofItsRun reports whether a fill is known to be of no later run of the primary than its terms name.

@@ -156,6 +156,15 @@ func (d *Durability) Release(i int, upper wal.LSN) bool {
 	return true
 }
 
+// ReleaseUnsecured is Release for a shard whose rows need be on no other member.
+func (d *Durability) ReleaseUnsecured(i int, upper wal.LSN) bool {
+	if d.Secures() || !d.leadership.IsReplica(i) {
+		return false
+	}
+	d.released = max(d.released, min(upper, d.leadership.history.Shared(d.members[i].History)))
+	return true
+}
+
 // Quorum reports whether two members are declared to hold every acknowledged write, and the
 // primary's settings allow only members in service to be the second.
 func (d *Durability) Quorum() bool {
@@ -190,7 +199,7 @@ func (d *Durability) learnQuorum() {
 	if r := &d.continuity.incarnation; !d.Quorum() && !d.strangersAbsent() && !d.borrowersIdle() {
 		r.Unquorate = wal.Never
 	} else if r.Unquorate == wal.Never {
-		r.Unquorate = r.Held
+		r.Unquorate = max(r.Held, origin.LastWhole(d.released))
 	}
 }
 
