@@ -131,6 +131,7 @@ func TestACommitWhoseProbeIsLateDoesNotWaitForTheNextTick(t *testing.T) {
 	f.now = f.now.Add(Tick / 2)
 	f.commit(1, 10)
 	f.log.Append(f.now, []origin.Commit{{End: 103, Changes: []origin.Change{{Key: "t:1"}}}}, 103)
+	f.ledger.Member(0).Replayed = 103 // The probe of another member is late.
 	f.now = f.now.Next(Tick).Add(feedAfterTick + feedPatience)
 	f.report(f.now)
 	f.log.Checked = 103

@@ -37,12 +37,14 @@ func (pr *Prober) Err(member int) error { return pr.members[member].err }
 func (pr *Prober) Sent(member int) clock.Instant { return pr.members[member].sent }
 
 // RoundTrip is about the shortest time that a member's recent probes took.
-func (pr *Prober) RoundTrip(member int) time.Duration { return pr.members[member].roundTrip }
+func (pr *Prober) RoundTrip(member int) time.Duration {
+	return time.Duration(pr.members[member].roundTrip)
+}
 
 // Overdue reports whether a member's probe has been out for longer than a round trip and a margin.
 func (pr *Prober) Overdue(now clock.Instant, member int, margin time.Duration) bool {
 	p := &pr.members[member]
-	return p.inFlight && now.Sub(p.sent) > margin+p.roundTrip
+	return p.inFlight && now.Sub(p.sent) > margin+pr.RoundTrip(member)
 }
 
 // Answering reports whether a member's last probe succeeded, recently.

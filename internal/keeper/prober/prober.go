@@ -123,7 +123,7 @@ func (pr *Prober) Probed(now clock.Instant, member int, sample *origin.Sample) (
 	if sample.Replayed != pr.ledger.Member(member).Replayed {
 		p.stalledSince = now
 	}
-	p.noteRoundTrip(now.Sub(p.sent))
+	p.roundTrip.note(now.Sub(p.sent))
 
 	before := pr.ledger.Leadership.History()
 	forked = pr.ledger.Observe(member, p.sent, now, *sample)

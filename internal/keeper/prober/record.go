@@ -23,6 +23,8 @@ const (
 	// lateAfter is how much longer than two round trips an answer may take before the record is read in its place.
 	// So a healthy shard needs no etcd.
 	lateAfter = 20 * time.Millisecond
+	// A read that waits for a proof does not wait for a member that is further than etcd and the primary by more than farther.
+	farther = 5 * time.Millisecond
 	// After a write, the next waits for its news. The wait doubles with each that brings none, up to slowestWrite.
 	firstWriteGap, slowestWrite = 50 * time.Millisecond, 800 * time.Millisecond
 )
@@ -34,6 +36,8 @@ type recording struct {
 	naming bool
 	// readSent is when the last read left.
 	readSent clock.Instant
+	// roundTrip is as a probe's, or zero until a read has been answered.
+	roundTrip roundTrip
 	// due says that a member has answered, or the primary has not, since the record was compared with the ledger at comparedAt.
 	due        bool
 	comparedAt clock.Instant
@@ -48,6 +52,7 @@ type recording struct {
 func (pr *Prober) RecordRead(now, sent clock.Instant, err error) {
 	pr.recording.reading, pr.recording.readErr = false, err
 	if err == nil {
+		pr.recording.roundTrip.note(now.Sub(sent))
 		pr.ledger.RecordRead(now, sent)
 	}
 }
@@ -86,13 +91,25 @@ func (pr *Prober) needsRecord(now clock.Instant, needs Needs) bool {
 		if answered || pr.config.Spec.Members[i].Out || !pr.ledger.Leadership.Covered(i) {
 			continue
 		}
-		lateAt := p.sent.Add(2*p.roundTrip + lateAfter)
+		if pr.recording.readSent < pr.round && pr.distant(i) && pr.ledger.Awaits(i, pr.round) {
+			return true
+		}
+		lateAt := p.sent.Add(2*pr.RoundTrip(i) + lateAfter)
 		if p.err != nil || now >= lateAt {
 			return true
 		}
 		pr.alarm.By(lateAt)
 	}
 	return needs.Record()
+}
+
+// distant reports whether reading the record in a member's place would bring a proof sooner.
+func (pr *Prober) distant(member int) bool {
+	nearer := time.Duration(pr.recording.roundTrip)
+	if primary := pr.ledger.Leadership.Primary(); primary >= 0 {
+		nearer = max(nearer, pr.RoundTrip(primary))
+	}
+	return pr.RoundTrip(member) > nearer+farther
 }
 
 // noteSilence tells the ledger of it. The record may have to date the primary's, though no other member answers.

@@ -34,9 +34,8 @@ type probe struct {
 	sent     clock.Instant
 	inFlight bool
 	// urged is the latest instant after which someone wants it asked.
-	urged clock.Instant
-	// roundTrip is about the shortest of the recent ones, and so shows the distance rather than the load.
-	roundTrip time.Duration
+	urged     clock.Instant
+	roundTrip roundTrip
 	// err is why the last probe failed.
 	err error
 	// stalledSince is when a probe or its stream last showed the member further on than before.
@@ -44,8 +43,11 @@ type probe struct {
 	address      address
 }
 
-func (p *probe) noteRoundTrip(took time.Duration) {
-	p.roundTrip = min(took, p.roundTrip+p.roundTrip/2+time.Millisecond)
+// roundTrip is about the shortest of the recent ones, and so shows the distance rather than the load.
+type roundTrip time.Duration
+
+func (r *roundTrip) note(took time.Duration) {
+	*r = min(roundTrip(took), *r+*r/2+roundTrip(time.Millisecond))
 }
 
 func (pr *Prober) sendProbes(now clock.Instant, needs Needs) {
@@ -74,7 +76,7 @@ func (pr *Prober) awaitAnswer(now clock.Instant, member int) {
 	if now.Sub(p.sent) >= AnswerAge {
 		pr.noteSilence(now, member)
 	}
-	overdueAt := p.sent.Add(p.roundTrip + reachPatience)
+	overdueAt := p.sent.Add(pr.RoundTrip(member) + reachPatience)
 	if now >= overdueAt {
 		pr.ledger.OutOfReach(now, member)
 	} else if pr.config.Spec.Acks == config.AcksQuorum {
