@@ -51,6 +51,20 @@ func TestAFillFromThePrimaryPassesNoTokenForItsVeryPosition(t *testing.T) {
 	}
 }
 
+func TestAReplicasFeedEndsThatDoubtOnlyOnceItHasPassedTheFill(t *testing.T) {
+	c := newLateFeed()
+	c.hear(&protocol.Feed{From: 100, To: 100, Horizon: c.now}, nil)
+	c.Receive(c.now, "n", protocol.Message{Registration: c.shard(0).keepers.Registration,
+		Result: &protocol.Result{Outcome: origin.Found, OwnHorizon: c.now, ByPrimary: true, Entry: protocol.Entry{Key: "t:3", Row: []byte("{}"),
+			Epoch: 1, System: 1, Timeline: 1, Fingerprint: 1, Booted: c.report.Incarnation.Booted, Lower: 200, Upper: 200}}})
+	for _, step := range []struct{ from, to, reach wal.LSN }{{100, 192, 201}, {192, 200, 200}} {
+		c.hear(&protocol.Feed{From: step.from, To: step.to, Horizon: c.now}, nil)
+		if got := c.shard(0).feed.View().Reach(200); got != step.reach {
+			t.Errorf("with the feed at %d, a token for 200 needs %d", step.to, got)
+		}
+	}
+}
+
 func TestAnAnswerAndASpotCheckOutlastTheirFillsMessage(t *testing.T) {
 	c := newLateFeed()
 	c.hear(&protocol.Feed{From: 100, To: 100, Horizon: c.now}, nil)

@@ -135,7 +135,7 @@ func (s *Shard) HeardPrimary(now clock.Instant, position wal.LSN) {
 // Once that covers every position from a primary, none is in doubt. Otherwise one fill from the primary
 // would have each read of an own write ask for a round of probes, for two seconds.
 func (s *Shard) heardReplica(through wal.LSN) {
-	if through >= s.primaryThrough || flaw.On(flaw.AnyReplicaFeed) {
+	if through >= s.primaryThrough {
 		s.primaryAt = 0
 	}
 }

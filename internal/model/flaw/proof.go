@@ -33,6 +33,5 @@ const (
 
 // The flaws of the rules that spare a read some probes.
 const (
-	AnyReplicaFeed Flaw = "any-replica-feed" // any feed from a replica clears the doubt about positions that were checked on a primary
-	AnyReceiver    Flaw = "any-receiver"     // a replica's fill is served at once, whichever server it follows
+	AnyReceiver Flaw = "any-receiver" // a replica's fill is served at once, whichever server it follows
 )

@@ -172,3 +172,6 @@ func (s *Shard) Notice() {
 	}
 	s.Unheard = nil
 }
+
+// HasMoreThan reports whether the member's log is longer than another's.
+func (m *Member) HasMoreThan(other *Member) bool { return len(m.log) > len(other.log) }
