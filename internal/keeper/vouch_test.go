@@ -99,3 +99,16 @@ func TestAFillNeedsNoProbeIfItShowsTheReceiverThatThePrimaryHasShown(t *testing.
 		}
 	}
 }
+
+func TestThePrimaryIsLookedAtWhileTheStreamIsFromAReplicaThatIsNotVerified(t *testing.T) {
+	s := newScript(config.AcksPrimary, "a", "b")
+	s.pass(2 * time.Second)
+	s.samples[b].Started, s.samples[b].Backlog = 9, true
+	s.pass(2 * time.Second)
+	if s.source != b || s.ledger.Continuity.Verified(b) {
+		t.Fatalf("the source is %d", s.source)
+	}
+	if !s.questions[a].Shown {
+		t.Error("no member could fill")
+	}
+}

@@ -18,7 +18,12 @@ func (gd *Guard) AsksForShown(now clock.Instant, member int) bool {
 		return gd.leftovers.open || gd.leftovers.growing
 	}
 	streamless := !gd.stream.Open() && !gd.prober.AnyReplica(now, gd.prober.ReplicaCurrent)
-	return gd.ledger.Leadership.IsPrimary(member) && (streamless || gd.replicasFailFills(now))
+	// A replica that is not known to have the primary's log neither fills nor validates a stream.
+	usable := func(now clock.Instant, i int) bool {
+		return gd.prober.Answering(now, i) && gd.ledger.Leadership.IsReplica(i) && gd.ledger.Continuity.Verified(i)
+	}
+	unverified := gd.stream.Late(now) && !gd.prober.AnyReplica(now, usable)
+	return gd.ledger.Leadership.IsPrimary(member) && (streamless || unverified || gd.replicasFailFills(now))
 }
 
 // ReplicaLinger is how long another keeper is taken to go on reading a removed replica, once etcd has that none does.
