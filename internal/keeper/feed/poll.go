@@ -75,8 +75,6 @@ func (f *Feed) Polled(now clock.Instant, n *Node, poll *protocol.Poll) {
 		n.reportDue, n.polled = true, poll.Sent
 	} else if need > f.log.Checked && (need == wal.Never || primary || poll.Prove) {
 		f.prober.UrgeRound(now)
-	} else if source := f.stream.Member(); need > f.ledger.Member(source).Replayed && f.prober.Sent(source) < now {
-		f.prober.Urge(now, source) // The probe need not wait for the stream, which is read meanwhile.
 	}
 }
 
