@@ -155,7 +155,7 @@ func (f *Feed) findCommits(now clock.Instant, n *Node) {
 	}
 }
 
-// mayYetStream reports whether a working stream has yet to bring some of what its source had replayed at an instant.
+// mayYetStream reports whether a working stream has yet to bring some of what its source had received at an instant.
 func (f *Feed) mayYetStream(now, since clock.Instant) bool {
 	member := f.stream.Member()
 	source, lateAt := f.ledger.Member(member), since.Add(f.prober.RoundTrip(member)+feedPatience)
@@ -163,7 +163,7 @@ func (f *Feed) mayYetStream(now, since clock.Instant) bool {
 		return false
 	}
 	f.alarm.By(lateAt)
-	return source.Sent < since || f.log.Head < source.Replayed
+	return source.Sent < since || f.log.Head < source.Held
 }
 
 // needProof has a node wait for a proof as new as an instant.
