@@ -86,3 +86,64 @@ Not built:
 | For a crash | 0.032, 0.051, 0.022 | 0.041, 0.081, 0.016 |
 
 The lost replica is worse in all three pairs. The machine's own delays are as large, so that is unsettled. If it is real, suspect the other replica's position, which can now be 100 ms old when the stream's dies.
+
+## A second look, for release 0.6
+Probes still took about as much as fills. The aim was half of release 0.5's, and 0.6 of the median time of a miss and of a read of an own write.
+The load is one shard of `tramline.yaml` at its full rates, with four nodes and the data in memory. **The machine was shared, with a load of 50 to 190 on 32 cores.** So counts are more to be trusted than times.
+
+We logged the reason for each probe, and the backend's CPU time for each script.
+
+| Probes a second, in three runs | |
+| --- | --- |
+| Regular, from both keepers to all three members | 59 |
+| For commits that no read waits for | 70 to 73 |
+| For reads of own writes | 55 to 98 |
+| In rounds that such reads asked for | 81 to 219 |
+
+A replica's glance cost 330 µs, and 430 after 100 ms of sleep. A primary's cost 600 to 680. Fingerprints, slots, bids and full readings together took a sixth.
+
+We had guessed that misses caused the rounds. They came from `View.ByPrimary`: one fill or feed from the primary had each own write ask for a round, for two seconds.
+
+| Change, each on top of the last | Probes' CPU in 10 s, one run |
+| --- | --- |
+| None | 1.16 s |
+| A replica's feed ends that doubt, once it has passed the primary's positions | 0.99 |
+| One probe a tick. After a read had hurried the stream, the next commits got a probe of their own, though no node was fed before the tick. A probe from the last 6 ms now serves for the tick too. | 0.82 |
+| A flat sign, and no second reading of a replica's positions | 0.69 |
+
+A fifth run in that series, with nothing further that costs a probe but the dropped change below, gave 0.95 as the machine's load rose. **When the store is slow, reads hedge to the primary's keeper, and each then costs a round.**
+One such run had 477 probes a second. That is the next thing to cut.
+
+| A replica's statements, 5 ms apart | µs |
+| --- | --- |
+| `SELECT 1`; with `IDENTIFY_SYSTEM` | 125; 149 |
+| The old sign; its tables in one `UNION ALL` inside one array; with no array | 252; 208; 178 |
+| The old glance; without `IDENTIFY_SYSTEM`; without the second positions | 368; 338; 325 |
+| Positions, a flat sign without the publication's tables, and `IDENTIFY_SYSTEM` | about 270 |
+
+So the earlier finding that a further statement costs 7 µs holds only for `SELECT 1`. What stays is a probe for nearly every own write, at 150 µs or more.
+The tickets' notes and snapshots add no statement.
+
+The simulator does not catch a node that ends the doubt at *any* replica's feed, in a history made for it or in the short run of all others. Where there are replicas, a keeper's own checks seem to cover that doubt already. A unit test has the rule instead.
+
+### Round trips
+Under a quorum a miss already took two: to the guard, and from there to a replica. Without one it took a third, a round of probes to show that the replica had not followed another server.
+
+| Option | Verdict |
+| --- | --- |
+| Send that round with the fill | Not built. Under load the probes often show less log than the fill saw, and prove nothing of the rest. |
+| **Let the fill show it** | Chosen. A fill already reads the pid of the replica's receiver. If the primary has shown that connection as its own, the log is that primary's. Without the check of the pid, 100 seeds give 198 needless alarms in place of none (`any-receiver`). Replicas without names still wait for the round. |
+| **Read the record in place of a distant replica** | Chosen, while a read waits for a proof and the replica is 5 ms further than both etcd and the primary. The rule of the proof is unchanged. |
+| Probe the source as an own write's poll arrives, before the stream has brought it | Built, and dropped in "Let the stream bring an own write before its source is probed". It saves only the reading of the stream, and wastes a probe whenever replay is late. No gain showed through the noise. |
+
+| One replica 80 ms away, asynchronous, medians in ms of one run each | 0.5 | Now |
+| --- | --- | --- |
+| A miss; with no fault | 148; 3 | 1; 1 |
+| A strict read; with no fault | 127; 3 | 10; 7 |
+| An own write; with no fault | 2; 2 | 7; 2 |
+| The shard's lost seconds | 0.27 | 0.10 |
+
+The target for that last figure was 0.05, which is what the same runs lost with no fault. Own writes, and strict reads with no fault, were slower in this pair, which a quiet machine has yet to confirm or refute.
+
+**Under a quorum, the target of 0.6 for misses and own writes is not shown.** Their medians ranged from 1.1 to 3.4 ms with the machine's load, whatever the build. Each is two round trips, and an own write can lose one only if commits are validated before a read asks.
+That takes a probe for each commit, 625 a second in place of about 100.
