@@ -220,3 +220,12 @@ So these changes could take only the rest. The machine was too crowded to time e
 In a tight loop of local reads, where the prints' table stays in the processor's cache, neither change to the prints showed above the noise: 0.61 to 0.91 µs before, and 0.74 to 0.89 after.
 
 A session's multi-get still joins tokens once for each key that brings a new part, which is 3.6% of tramline.yaml's process. We left that, since joining later would put a second state into the session's rules.
+
+**Together they showed no gain on the bench, so the targets of 2 and 6 times Valkey are missed.** Ten such applications and one node ran side by side with their rivals on 16 crowded cores, three times.
+Cells are the applications' CPU seconds for 800,000 reads. The later client also has other changes, such as tickets for its writes.
+
+| | Over sockets | Local reads |
+| --- | --- | --- |
+| No cache | 5.7 to 5.9 | |
+| f5dac6ad | 9.5 to 9.6 | 7.5 to 7.8 |
+| The later client | 9.7 to 10.0 | 7.7 to 8.0 |
