@@ -1,6 +1,6 @@
 # Tickets
 
-A token that is taken inside the write's own transaction. **The SQL, the text and the rules exist. No node or client uses them, and the set-up does not install the SQL.**
+A token that is taken inside the write's own transaction. This page has the design and the nodes' side. [Writers](ticket-writers.md) have their own.
 
 ## Problem
 
@@ -14,8 +14,9 @@ A database has the commit exactly if its note reaches the mark and the id has co
 | Where | What |
 | --- | --- |
 | `internal/postgres/setup/ticket.sql` | `freshet.ticket`, and for nodes `ticket_notes` and `ticket_page` |
-| `internal/model/ticket` | The text and its test vectors; the verdict; when a part is met, resolved, merged and dropped |
-| `internal/lab/sim/ticketing` | Those rules in the smallest possible nodes, against `pgmodel` and [the judge](independent-judge.md) |
+| `internal/model/token` | The text and its test vectors, and when tickets merge |
+| `internal/model/ticket` | The verdict, and where a transaction ended |
+| `internal/cache/lineage`, `fresh` and `board` | A ticket's fate, and what a read makes of it |
 
 We began from a prototype whose SQL had been tried, and whose rules for nodes were only on paper.
 
@@ -42,7 +43,8 @@ A dump can also be restored within one run, whose next note then has a higher re
 
 ## What the model showed to be wrong
 
-Each is now a planted flaw, which random faults find.
+We first played the rules in the smallest possible nodes, against `pgmodel` and [the judge](independent-judge.md). That model, `lab/sim/ticketing`, is last in commit 89a73a51.
+Each mistake is now a planted flaw of the real nodes.
 
 | The rule on paper | The history | The rule now |
 | --- | --- | --- |
@@ -60,7 +62,7 @@ One rule is only reasoned, since the model's deposed primaries do not return: a 
 The twelve careless versions that we knew of are caught too: `status-alone`, `reach-alone`, `store-once`, `replica-snapshot`, `unfinished-kept`, `no-done`, `plain-position`, `proof-resolves`,
 `merge-by-id`, `no-message`, `reach-ahead` and `early-flush`. The slowest of all 18 takes 495 seeds.
 
-These are 10,000 new seeds of each scenario on the final rules, with no wrong row. `go test ./internal/lab/sim/ticketing -v -first 2000000 -seeds 10000` repeats them.
+These are 10,000 new seeds of each scenario on the final rules, with no wrong row. At that commit, `go test ./internal/lab/sim/ticketing -v -first 2000000 -seeds 10000` repeats them.
 
 | Scenario | Writes | Alarms | Needless, about a ticket |
 | --- | --- | --- | --- |
@@ -99,30 +101,74 @@ That is about 380 µs on PostgreSQL 18 with two replicas, on disk. Cells are the
 Compiling it into one expression is the next thing to try. A profile showed no single hot spot, and moving one test off the usual path changed nothing measurable.
 With the data in memory a plain write takes half as long, and the ratios were 1.4 and 1.5 to 1.6.
 
-## To switch tickets on
-1. Put "ticket" before "grants" in `setup.parts`. Delete `WithTickets` (export_test.go) and `TestTheSetUpOffersNoTicketsYet`. Add `ticket` and `ticket_notes` to `definers` in rights_test.go.
-2. Tickets store in the note's `reach`, and a slow one can lower it for a moment. So `freshet.runs()` and `find_link` should take the greater of `reach` and, where `ticketer` = `booted`, `spare`.
-   Otherwise a crash in that moment gives a recorded token a needless `LOST`.
-3. Release 0.5's clients reject a new kind of part. So a node must give one only in answer to one, and an upgraded store needs a switch for the operator. Neither exists yet.
+## The token
 
-## Nodes must still
-- Parse `f2.` parts beside `f1.` ones, without allocating (`ticket.Parse` takes a string), in token, board, rollout and the browser script. `ticket` imports `token`, so the holder of both goes above them.
-  Vectors: internal/model/ticket/testdata/vectors.json. They have no `f1.` part, and only Go reads them. Kind `s` is reserved for reads.
-- Probe `freshet.ticket_notes()` and a snapshot with 64-bit ids, and read the flush position **after** it. `origin.Snapshot` has 32 bits, so an old ticket would never be met.
-- Fetch `freshet.ticket_page(n)` on `NeedsPage`, charged to the origin limit. Use it only if its `Run` is the primary's, and drop it with that run. Keep notes and pages of removed shards in etcd's account.
-- Call `Judge` for parts of other runs than the primary's. `Lost` and `Unfinished` give `LOST` only on notes and a page newer than the read (sim/ticketing/node.go, `fateOf`).
-  Judge after every failover, also under `quorum`, since a cancelled wait only warns.
-- Check a part of the **present** run by today's rules: badge, `Database`, a table's restore, a rollback with memory, seizures and receipts. `Judge` and `Progress` do none of that.
-- After `LOST`, put a reader's part at the primary's present position in the ticket's place.
-- Keep one `Progress` for each run. List commits' ids in the feed, each with the shard's epoch at that commit. The board's bitmap of ids is not built: `Progress` uses a map.
-- Answer an unmet part by a proof from `ProofSince` on, and leave it pending. For a key on another shard, go by `KnowsMoves`, never by a pending part's epoch.
-- Bound a token's length. Concurrent commits no longer merge by their ends (`Covers`), so they stay apart until they settle. `Compact` has no rule for them yet: widening keys is safe, dropping a part is not.
-- Teach sim/evidence.go the new kinds, and let the simulator's clients use `pgmodel.Ticketed`. Its ids are apart from `Record.XID`, and the two must become one for the real keeper's stream.
+A part has a `Kind`, and each fact a field. The text of an `f1.` part cannot change, since released clients reject more fields. So its flags stay in the text's LSN, and only `position.go` reads and writes them.
+Notes and direct reads have kinds too, but keep their shards' numbers in memory: nodes still pass them on as parts of shards that they do not know.
 
-## Clients must still
-- Add a ticket only once `COMMIT` has succeeded. Report the warning of a cancelled wait for a replica. Nobody sees a `SET LOCAL synchronous_commit` that follows the ticket.
-- Drop an earlier ticket only if `MayReplace`, it was acknowledged before the later one was asked for, and it was no prepared transaction's.
-- Expect SQLSTATE FR003 (nothing committed, retry) for another shard's key, where `freshet.token` gives FR002. ticket.sql rewrites keys.sql's message by a pattern, which a test pins.
-- Keep the call after the commit for tables without the bucket triggers. **`freshet.ticket` does not refuse those**, and none was tested across a release. A ticket locks its sequences until its transaction ends,
-  so `freshet.writers` could make a release wait for it.
+Two pending tickets never merge, so a token needed another bound.
 
+| Option | Verdict |
+| --- | --- |
+| Drop the oldest, or replace all by the strict part | Rejected. The rows stay fresh, but a loss goes unreported. |
+| Refuse a long token | Rejected. A session that only writes would fail. |
+| **A part for a range of ids** (`f2.m`), past 2 KB | Chosen. A snapshot meets it once nothing in the range runs. A page cannot judge it, since the range has aborted ids too, so it may get a needless alarm after a restart. |
+
+Few sessions get that far. The Go client replaces the tickets that it saw acknowledged, and a node's `join` adds the commits' ends, after which they merge by their marks.
+
+## The nodes
+
+A node finds a position by which the ticket's transaction had ended, from the feed's list of commits or from a snapshot. From there on the ticket takes the path of any part.
+A ticket of the present run passes all of a position's checks, at its mark. One of an earlier run is kept only by the database's word.
+
+The board has the last commits in a table of 1,024 slots, and two snapshots: 17 KB a shard. The study's bitmap has no room for a commit's end, which a local reader needs to give the same token as the node.
+With 0 allocations, the board takes 660 to 770 ns for a ticket's own write and 830 for a position's, on a crowded machine (`go test ./internal/cache/fresh -run '^$' -bench OwnWrite`).
+
+After a failover, every session that has just written needs a verdict. So a node asks for the last run's page before any read does. And most need none: if the commit's end is known and the note reaches it, the database has it.
+We did not time those two apart.
+
+With keepers of release 0.5, a proof answers each read, and a ticket stays in the token until one is upgraded. A ticket of an earlier run then gets `LOST`.
+
+### Reading one's own write
+
+One writer updates a row, and reads it at once through the Go client. Blocks of 50 alternate between the two kinds, 1,500 of each. Cells are the medians of single runs, in ms, on a machine with a load of 100 to 200.
+
+| | Read, token | Read, ticket | Write and read, token | Write and read, ticket |
+| --- | --- | --- | --- | --- |
+| A lone primary, first version | 1.23 | 2.35 | 2.65 | 3.07 |
+| A quorum, first version | 2.38 | 2.46 | 6.03 | 3.62 |
+| **A lone primary** | 1.06, 1.74, 0.97 | 0.97, 1.64, 1.00 | 2.74, 5.55, 2.83 | 1.59, 4.13, 2.44 |
+| **A quorum** | 2.11, 2.11, 2.56 | 0.74, 0.71, 0.77 | 5.56, 5.29, 7.18 | 1.89, 1.87, 2.56 |
+
+The first version was slower than a token. A position from a primary needs a probe past it, since the commit there may be DDL that the probe missed. A token's second commit supplies that position, and a ticket had to wait for a proof.
+But the decoder already knows which commits ran no DDL. Keepers now list only those, so a listed end is enough. The flaw `listed-ddl` shows that the condition is needed.
+
+### What went wrong on the way
+
+| Mistake | Found by | The rule now |
+| --- | --- | --- |
+| A snapshot ends any id below its `xmin`. But a backend's crash keeps the run's name and gives unflushed ids out again. | Reasoning. The simulator has no such crash, so only a unit test has it. | A snapshot counts only if its log reaches the ticket's mark. |
+| A mark past the flush position shows a rollback of the machine. But an open transaction's mark is not flushed. | Reasoning | Snapshots carry the insert position. |
+| The board trusted the epoch of a commit that it had just looked up. | Comparing it with the full rules on made-up knowledge. No real feed gives that state. | It trusts only an epoch that the read brought. |
+| A position and a ticket beside it reported one failover twice. | [A writer's test](bugs/TKW1.md) | The report waits for the ticket's verdict. |
+| The model took the flush position back after a record that was partly flushed, and called no ordinary transaction committed. | A needless alarm; the flaw `no-message` went uncaught | Both are mended. |
+
+## The simulator
+
+Each scenario also runs a quarter as many seeds in which clients take tickets, half or all of the time, some prepared and some used before the commit. `-tickets only` runs just those. The earlier seeds draw nothing for tickets.
+An alarm that takes back only tickets whose commits were acknowledged and are kept fails the run, unless a machine was rolled back with its memory. So does a ticket that is still in a token 10 s after the faults.
+
+Random faults find 12 of the 19 flaws. Six more went unfound in 300 seeds, and have histories of their own, as does `listed-ddl`.
+
+Six directed tests have many more needless alarms with tickets, such as 56 in 25 seeds against 4 in 100, and so budgets of their own. Each that we traced took back a position, mostly a reader's.
+Our guess is that tickets put records between the model's commits, so that more fills are dated past the last commit that survives. `TestRandomFaults` has about as many as before: 512 in 1,000 seeds, against 572.
+
+These new seeds had no wrong row, and no such alarm. The counts leave out the alarms that careless use or older keepers allow.
+
+| Scenario | Seeds | Writes with a ticket | Alarms | Needless |
+| --- | --- | --- | --- | --- |
+| Random faults; promotions; clean stops; scouts; restores (`-tickets only -first 81000000`) | 3,000 | 315,797 | 20,802 | 2,885 |
+| A quorum's restarts and failovers; the same with moves (`TestTicketsKeepThePromises`, `-first 82000000`) | 800 | 169,613 | 0 | 0 |
+| Losses; prepared transactions; careless use; older keepers (the same) | 1,600 | 393,434 | 7,579 | 820 |
+
+The model has no dump, no seizure and no removed shard with tickets. `test/e2e/ticket_histories_test.go` has those on real servers.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/model/origin"
 )
 
 // ticketed prepares a store that gives tickets, and allows prepared transactions.
@@ -270,4 +271,21 @@ func TestATicketFollowsItsRowsToAnotherShard(t *testing.T) {
 	c.removeLastShard()
 	c.replaceNodes()
 	judge()
+}
+
+func TestASeizureIsReportedToATicket(t *testing.T) {
+	t.Parallel()
+	c := ticketed(t, layout{shards: 2, settings: fourBuckets})
+	successor, lost := c.shards[0], c.shards[1]
+	c.start(2)
+	c.awaitFresh()
+	c.remembers(1, origin.Tenure{Shard: 1, Epoch: 1})
+	loser := c.ticketOf(lost, 1, 1)
+	lost.Primary().Kill()
+	c.withholds("trips:1", "")
+	successor.exec("SELECT freshet.seize('{1,3}')")
+	c.withholds("trips:1", "names the fix")
+	successor.exec(c.remedy(0))
+	c.follows("trips:1", tripRow(1, 0))
+	c.isToldOnce(loser, "trips:1", tripRow(1, 0))
 }

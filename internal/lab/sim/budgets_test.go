@@ -98,8 +98,9 @@ var budgets = map[string]check.Alarms{
 	"TestWhatADeposedPrimaryCommitsOutOfSightIsLost":                                                   {check.Failover: 20},                                                         // 7
 	"TestWritesOfALaterTimelineOutliveThePromotionOfATwinsFollower":                                    {check.Twins: 175},                                                           // 87
 
-	// Tickets put records between commits, so more fills are dated past the last commit that survives. These alarms are all about readers' positions.
+	// Tickets put records between commits, so more fills are dated past the last commit that survives. None of these alarms is about a kept ticket alone.
 	"TestAFailoverToALaggingReplicaIsAdmittedHoweverLateItIsSeen/out_of_reach" + withTickets:                  {check.Failover: 33},                     // 10
+	"TestAFailoverToALaggingReplicaIsAdmittedHoweverLateItIsSeen/while_no_node_runs" + withTickets:            {check.Failover: 32},                     // 9
 	"TestAStoppedCopyThatPassesTheTokensUnseenIsReported" + withTickets:                                       {check.Restore: 118},                     // 56
 	"TestTheInterlock/a_copy's_data_has_left_the_next_timeline_admitted" + withTickets:                        {check.Failover: 61},                     // 15
 	"TestTheInterlock/a_replica_follows_a_deposed_primary_that_has_taken_the_new_one's_history" + withTickets: {check.Failover: 35},                     // 8

@@ -77,10 +77,8 @@ func (p *Part) Covers(other *Part) bool {
 
 // asGiven returns a part without what a node has added to it. So it is the same before and after a read.
 func (p Part) asGiven() Part {
-	if p.Kind == Committed {
+	if p.Kind == Pending || p.Kind == Committed {
 		p.Kind, p.End, p.Epoch = Pending, 0, 0
-	} else if p.Kind == Pending {
-		p.Epoch = 0
 	}
 	return p
 }
