@@ -36,18 +36,18 @@ All on a machine with three to eight times more work than processors, so counts 
 | Change | Measured by | Before | After |
 | --- | --- | --- | --- |
 | Asking a home while a slot is cold | `tramline-large.yaml` at scale 0.1 on two copies: absorbed in the 2 s around a dead node's removal, and just before. One run each. | 97.5%; 99.0% | 98.8%; 98.8% |
-| Hints | `tenfold -keeper=false -changes 100000 -misses 100000 -rows 1000000`: fills received a second. One run each. | 80,400 | 25,200 |
-| | The cores that those misses add, the node's own 5,000 a second included | 0.55 | 0.46 |
-| | Of that, receiving from peers, by the profile | 0.32 | 0.17 |
+| Hints | `tenfold -keeper=false -changes 100000 -misses 100000 -rows 1000000`: fills received a second, in two pairs | 80,400, 80,300 | 25,200, 25,200 |
+| | The cores that those misses add, the node's own 5,000 a second included | 0.55, 0.63 | 0.46, 0.43 |
+| | Of the first pair, receiving from peers, by the profile | 0.32 | 0.17 |
 | No allocation, and the note fetched early | `BenchmarkOthersFills`, µs to encode, decode and store a fill | 2.92, 3.01, 3.40 | 2.56, 2.66, 2.81 |
 | All of it, where it should change nothing | `tramline.yaml` at scale 0.1 on eight full copies, three pairs: absorbed, % | 98.96, 98.96, 98.88 | 98.97, 98.96, 98.88 |
 | | Seconds to 95% | 13, 14, 14 | 13, 14, 14 |
 | | Nodes' CPU time, s | 36.7, 39.0, 37.9 | 37.4, 39.5, 38.7 |
 
-So hints save two thirds of the rows on the wire at twenty nodes, and less CPU time than the quarter that was hoped for. At eight nodes and a tenth of the rate they save none, and cost 2%.
+So hints save two thirds of the rows on the wire at twenty nodes, and about a tenth of the node's CPU time, where a quarter was hoped for. At eight nodes and a tenth of the rate they save none, and cost 2%.
 The rig is unkind to them: its hollow homes have no row to give, so a repeated key costs the whole node two requests and then a fill.
 
-**A fill that every node must have still costs 6.9 µs in the rig, where the aim was 3.** That figure includes the node's own misses. By the profile, storing takes 3.7 and reading and decoding about 1.
+**A fill that every node must have still costs 6.9 to 7.8 µs in the rig, where the aim was 3.** That figure includes the node's own misses. By the profile, storing takes 3.7 and reading and decoding about 1.
 A quarter of the storing is the copy into new pages. Faulting those in ahead would hold a partition's lock against hits, and was not tried.
 
 ## Wrong guesses
