@@ -12,7 +12,6 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -76,8 +75,6 @@ type Mesh[M any] struct {
 	ctx         context.Context // ends with Close
 	cancel      context.CancelFunc
 	running     sync.WaitGroup
-	// turns bounds how many peers' batches are handled at once, so that a tick's burst leaves processors for hits.
-	turns chan struct{}
 	// joined is closed once the node is no longer starting.
 	joined chan struct{}
 
@@ -105,7 +102,6 @@ func New[M any](options Options[M]) *Mesh[M] {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.QueueBytes = cmp.Or(options.QueueBytes, defaultQueueBytes)
 	m := &Mesh[M]{options: options, codec: codec.New[M](), senders: map[placement.NodeID]*sender{}, joined: make(chan struct{})}
-	m.turns = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/3))
 	if !options.Starting {
 		m.Joined()
 	}

@@ -108,10 +108,8 @@ func (m *Mesh[M]) serve(task *reactor.Task, raw, conn net.Conn, from placement.N
 			return
 		}
 		if len(batch) > 0 {
-			m.turns <- struct{}{}
 			m.options.Receive(from, batch)
 			m.Flush()
-			<-m.turns
 		}
 	}
 }
