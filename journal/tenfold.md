@@ -116,3 +116,16 @@ Fetching each row's body one change ahead gave 0.62. That is 4% of a change's wh
 
 In `tramline.yaml` the work of this page is about a sixth of the nodes' time: the codec 5.5%, peers' sockets 4%, reports and changes 4%, and feeding 1%. So it cannot bring them to 0.6 of release 0.5's.
 In two pairs of short runs they took 17.9 and 16.3 s with these changes, and 16.3 and 17.9 without.
+
+### The hits' tail beside a heavy feed
+
+A heavy feed leaves the node's loop for a goroutine for each peer, and a tick's burst can then take every processor. On one machine all peers tick at the same instant, which makes that worse.
+16147436 lets only a third of the processors handle peers' batches at once. These are three alternating runs at half the feed, with 500,000 reads a second on six cores:
+
+| | Unbounded | Bounded |
+| --- | --- | --- |
+| Hits' p50, µs | 1,015, 511, 547 | 321, 311, 465 |
+| Hits' p99, ms | 47, 41, 20 | 12, 15, 20 |
+| Cores | 3.12, 3.63, 3.59 | 3.80, 3.89, 3.70 |
+
+It was not kept, since it also bounds how fast a cold node takes fills, and that was not measured. It is the trial to repeat on an idle machine. Most of the tail is still unexplained.
