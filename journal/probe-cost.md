@@ -114,6 +114,8 @@ We had guessed that misses caused the rounds. They came from `View.ByPrimary`: o
 A fifth run in that series, with nothing further that costs a probe but the dropped change below, gave 0.95 as the machine's load rose. **When the store is slow, reads hedge to the primary's keeper, and each then costs a round.**
 One such run had 477 probes a second. That is the next thing to cut.
 
+With tickets, one run of each in turn gave 1.88 s for release 0.5, 1.09 before these changes and 1.06 after them. A later run, with 230 probes a second, gave 0.86. Runs of one build differ by as much, so **the half is not shown.**
+
 | A replica's statements, 5 ms apart | µs |
 | --- | --- |
 | `SELECT 1`; with `IDENTIFY_SYSTEM` | 125; 149 |
@@ -134,7 +136,7 @@ Under a quorum a miss already took two: to the guard, and from there to a replic
 | Send that round with the fill | Not built. Under load the probes often show less log than the fill saw, and prove nothing of the rest. |
 | **Let the fill show it** | Chosen. A fill already reads the pid of the replica's receiver. If the primary has shown that connection as its own, the log is that primary's. Without the check of the pid, 100 seeds give 198 needless alarms in place of none (`any-receiver`). Replicas without names still wait for the round. |
 | **Read the record in place of a distant replica** | Chosen, while a read waits for a proof and the replica is 5 ms further than both etcd and the primary. The rule of the proof is unchanged. |
-| Probe the source as an own write's poll arrives, before the stream has brought it | Built, and dropped in "Let the stream bring an own write before its source is probed". It saves only the reading of the stream, and wastes a probe whenever replay is late. No gain showed through the noise. |
+| Probe the source as an own write's poll arrives, before the stream has brought it | Built, and dropped (44c98001). It saves only the reading of the stream, and wastes a probe whenever replay is late. No gain showed through the noise. A pending ticket still does this, since only that probe can show that its commit is missing. |
 
 | One replica 80 ms away, asynchronous, medians in ms of one run each | 0.5 | Now |
 | --- | --- | --- |

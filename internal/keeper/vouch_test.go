@@ -105,6 +105,8 @@ func TestThePrimaryIsLookedAtWhileTheStreamIsFromAReplicaThatIsNotVerified(t *te
 	s.pass(2 * time.Second)
 	s.samples[b].Started, s.samples[b].Backlog = 9, true
 	s.pass(2 * time.Second)
+	s.ask(protocol.Poll{Partner: &protocol.Source{Member: a, Primary: true}})
+	s.pass(150 * time.Millisecond)
 	if s.source != b || s.ledger.Continuity.Verified(b) {
 		t.Fatalf("the source is %d", s.source)
 	}

@@ -10,7 +10,9 @@ After a failover, the one replica left had no name, and a keeper could not verif
 An unverified replica neither fills nor validates a stream. The primary fills only after a look at its locks, and a keeper asked for that only while it had no stream and no current replica. This one had both.
 
 ## Fix
-It also asks while its stream is late and no replica that answers is verified.
+It also asks while its stream is late, no replica that answers is verified, and the other keeper streams well from the primary.
+
+Our first fix lacked that last condition. Primaries that had been deposed then gave fills, and one scenario had five times its needless alarms.
 
 ## Test
 `TestThePrimaryIsLookedAtWhileTheStreamIsFromAReplicaThatIsNotVerified`.

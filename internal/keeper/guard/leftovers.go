@@ -19,10 +19,11 @@ func (gd *Guard) AsksForShown(now clock.Instant, member int) bool {
 	}
 	streamless := !gd.stream.Open() && !gd.prober.AnyReplica(now, gd.prober.ReplicaCurrent)
 	// A replica that is not known to have the primary's log neither fills nor validates a stream.
+	// The other keeper must be well on the primary, which may otherwise be a deposed one whose readers would be told of a loss.
 	usable := func(now clock.Instant, i int) bool {
 		return gd.prober.Answering(now, i) && gd.ledger.Leadership.IsReplica(i) && gd.ledger.Continuity.Verified(i)
 	}
-	unverified := gd.stream.Late(now) && !gd.prober.AnyReplica(now, usable)
+	unverified := gd.stream.Late(now) && gd.stream.OnlyPartnerReadsPrimary(now) && !gd.prober.AnyReplica(now, usable)
 	return gd.ledger.Leadership.IsPrimary(member) && (streamless || unverified || gd.replicasFailFills(now))
 }
 
