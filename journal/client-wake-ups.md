@@ -221,11 +221,14 @@ In a tight loop of local reads, where the prints' table stays in the processor's
 
 A session's multi-get still joins tokens once for each key that brings a new part, which is 3.6% of tramline.yaml's process. We left that, since joining later would put a second state into the session's rules.
 
-**Together they showed no gain on the bench, so the targets of 2 and 6 times Valkey are missed.** Ten such applications and one node ran side by side with their rivals on 16 crowded cores, three times.
-Cells are the applications' CPU seconds for 800,000 reads. The later client also has other changes, such as tickets for its writes.
+**Together the first five took a tenth off the library over sockets, and nothing off local reads. So the targets of 2 and 6 times Valkey are missed.**
+Ten such applications and one node of f5dac6ad ran side by side with their rivals on 16 crowded cores. Cells are the applications' CPU seconds for 800,000 reads, less those with no cache, in three rounds.
 
 | | Over sockets | Local reads |
 | --- | --- | --- |
-| No cache | 5.7 to 5.9 | |
-| f5dac6ad | 9.5 to 9.6 | 7.5 to 7.8 |
-| The later client | 9.7 to 10.0 | 7.7 to 8.0 |
+| The client of f5dac6ad | 4.2, 4.2, 4.7 | 1.9, 1.9, 2.0 |
+| With only those changes | 3.9, 3.8, 4.1 | 1.8, 1.9, 2.0 |
+| *Another series:* f5dac6ad | 3.7, 3.7, 3.9 | 2.0, 1.9, 1.8 |
+| The whole client of d99797c6, with its own node for local reads | 3.9, 4.1, 4.0 | 2.2, 2.1, 2.0 |
+
+So other changes of that time cost more than these saved. We did not find which, and tickets for writes are the first to look at.
