@@ -24,6 +24,11 @@ ones are in [docs/performance.md](../docs/performance.md).
 | [lent-connections](lent-connections.md) | Why does `rollout` lend a query its connection? |
 | [browser-jars](browser-jars.md) | How does a service know that a browser's cookies come back? |
 | [node-package](node-package.md), [python-package](python-package.md) | How do the packages read, and take tokens under an ORM? |
+| [tickets](tickets.md), [ticket-keepers](ticket-keepers.md), [ticket-writers](ticket-writers.md) | How can a token be taken inside the write's own transaction? |
+| [saved-rows](saved-rows.md) | How does a node keep its rows through a restart, and why are they right? |
+| [auto-copies](auto-copies.md), [where-a-fill-goes](where-a-fill-goes.md) | What if one node cannot hold all rows, and who gets a row that was just read? |
+| [slow-nodes](slow-nodes.md) | When does a client leave a node that is slow and not dead? |
+| [background-reads](background-reads.md) | How are a scan's misses, and repeats of refused reads, kept cheap? |
 | [clean-stops](clean-stops.md) | What does the simulator know of a clean stop, and what did that find? |
 | [stalled-commits](stalled-commits.md) | How is an open transaction told from a commit that has stalled? |
 | [partitions](partitions.md) | How is a table of 10,000 partitions filled, and how do fills back off? |
@@ -79,6 +84,9 @@ ones are in [docs/performance.md](../docs/performance.md).
 | Speed | Question |
 | --- | --- |
 | [roofline](roofline.md) | What does the hardware allow, and which rough trials pointed the way? |
+| [where-the-time-goes](where-the-time-goes.md) | At the real size, who computes, sends or waits? |
+| [tenfold](tenfold.md) | What does one node need for 640 shards and 400,000 changes a second? |
+| [hit-loops](hit-loops.md) | Why do hits have threads of their own, and what do those cost? |
 | [first-version](first-version.md) | What did v0.1.0 measure? |
 | [earlier-figures](earlier-figures.md) | How much do the figures depend on the machine? |
 | [figures-before-look-ups](figures-before-look-ups.md) | What did each fault and overload cost? |
@@ -119,5 +127,4 @@ ones are in [docs/performance.md](../docs/performance.md).
 | [lost-limits](lost-limits.md) | Which wrong reports of `LOST` can no rule avoid? |
 | [cost-of-fixes](cost-of-fixes.md) | What did the fixes since def741c cost? |
 | [recorded-tokens](recorded-tokens.md) | What makes `LOST` exact for a writer? |
-| [tickets](tickets.md) | How can a token be taken inside the write's own transaction? |
 | [caveats](caveats.md) | Which of the manual's warnings could be closed in code? |

@@ -50,3 +50,17 @@ So the remedy is in how nodes share a link, and not in a faster hit: the feed mu
 ## With tickets, narrower fills and the feed first: 7b4f960b
 
 **The question.** Do those changes end the loop on such links? One machine has no twenty links that fill independently.
+
+**They did not: it was worse.** One run on machines of the same kind had no violation, and refused 35% of reads.
+
+| Phase | Half of the nodes | A node's machine, in cores of 8 (median) | It sent |
+| --- | --- | --- | --- |
+| Cold, to 1 million entries | About 30 s | 3.1 in programs, 2.7 in the kernel, 1.7 idle | 133 MB/s, in 18,000 packets |
+| To 95% absorbed | Never | 3.2, 2.6 and 1.9, with no fault | 124 MB/s, in 19,000 packets |
+
+The tunnels were full again with a third fewer bytes, so packets count too. The horizons stayed young until the zone was lost, as intended. But two new things went wrong:
+
+- **The tier stayed cold.** After 55 s a node had 1.4 million entries, against 3.1 million before, though as many permits had been spent.
+- **It did not recover from the zone's return.** From then to the end, up to half of the shards were 17 to 50 s stale.
+
+Writers took 39 cores with tickets, against 53, and probes 12 against 6.4.
