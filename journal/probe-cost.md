@@ -114,7 +114,13 @@ We had guessed that misses caused the rounds. They came from `View.ByPrimary`: o
 A fifth run in that series, with nothing further that costs a probe but the dropped change below, gave 0.95 as the machine's load rose. **When the store is slow, reads hedge to the primary's keeper, and each then costs a round.**
 One such run had 477 probes a second. That is the next thing to cut.
 
-With tickets, one run of each in turn gave 1.88 s for release 0.5, 1.09 before these changes and 1.06 after them. A later run, with 230 probes a second, gave 0.86. Runs of one build differ by as much, so **the half is not shown.**
+| Probes' CPU in 10 s, three runs in turn | Runs | Median over 0.5's |
+| --- | --- | --- |
+| Release 0.5 | 1.88, 1.52, 1.50 | 1 |
+| With tickets, before these changes | 1.09, 1.02, 2.39 | 0.72 |
+| After them | 1.06, 0.80, 1.54 | 0.70 |
+
+The third round was the most disturbed, and the first two gave 0.56 and 0.53. **So the half is not shown.** An own write's median was 2.4, 2.3 and 1.7 ms under 0.5, and 1.6, 1.2 and 2.5 now.
 
 | A replica's statements, 5 ms apart | µs |
 | --- | --- |
