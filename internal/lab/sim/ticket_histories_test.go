@@ -145,6 +145,19 @@ var (
 		w.network.watch = nil
 	})
 
+	committedAgainAfterAClose = ticketHistory("it is committed again after its bucket is closed", slices.Repeat(onlyAsync, 2), func(w *World, c *client, a, _, _ *pgmodel.Key) {
+		shard := w.store.Shards[0]
+		t := c.takeTicket(shard, a)
+		t.prepare()
+		w.loseTheLast(shard, t.commit)
+		w.awaitWrites(recoveryTime)
+		w.moveRange(a, w.store.Shards[1], false)
+		w.pass(second)
+		t.commit()
+		w.pass(second)
+		c.readNow(a)
+	})
+
 	ticketOfDDL = ticketHistory("a ticket's transaction runs DDL", []pgmodel.Kind{pgmodel.Solo}, func(w *World, c *client, _, b, _ *pgmodel.Key) {
 		shard := w.store.Shards[0]
 		w.delay("the showing of commits", &shard.ShowDelay, 5*ms, 5*second)
@@ -179,7 +192,7 @@ var (
 
 func TestHistoriesOfTickets(t *testing.T) {
 	t.Parallel()
-	for _, s := range []Scenario{replacedByALostTicket, takeAfterTheTicket, committedAgain, committedAgainDuringARead, ticketOfDDL, commitDuringAProbe} {
+	for _, s := range []Scenario{replacedByALostTicket, takeAfterTheTicket, committedAgain, committedAgainDuringARead, committedAgainAfterAClose, ticketOfDDL, commitDuringAProbe} {
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()
 			keepsPromisesWithin(t, check.Alarms{check.Failover: slack}, s, 20)

@@ -66,7 +66,9 @@ func (m *Member) drain(bucket keyspace.Bucket) bool {
 		before.closed = append(slices.Clip(before.closed), bucket)
 		m.append(&Record{after: before})
 	}
-	return flaw.On(flaw.Drain) || !slices.ContainsFunc(m.tip().open, func(t *Transaction) bool { return t.checked.opens(bucket) })
+	open := slices.ContainsFunc(m.tip().open, func(t *Transaction) bool { return t.checked.opens(bucket) })
+	prepared := slices.ContainsFunc(m.PreparedTicketed(), func(t *Ticketed) bool { return t.hasWritten(bucket) })
+	return flaw.On(flaw.Drain) || (!open && !prepared)
 }
 
 func (m *Member) writeClaim(bucket keyspace.Bucket, released *contents) *Record {

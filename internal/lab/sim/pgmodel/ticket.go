@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/ticket"
 	"github.com/freshet/freshet/internal/model/token"
@@ -60,8 +61,9 @@ type Ticketed struct {
 	member *Member
 	run    int
 	id     ticket.ID
-	// keys are those that it has written, once it has been committed.
-	keys []*Key
+	// keys are those that it has written, once it has been committed. It found their buckets open in checked.
+	keys    []*Key
+	checked contents
 }
 
 // BeginTicketed takes an id and logs nothing. It returns nil if it cannot.
@@ -174,7 +176,15 @@ func (t *Ticketed) Commit(keys []*Key, done func(*Record)) {
 }
 
 func (t *Ticketed) commitOn(m *Member, keys []*Key, done func(*Record)) {
-	t.commitRecord(m, m.change(keys, nil, m.tip().after), done)
+	if t.keys == nil {
+		t.checked = m.tip().after
+	}
+	t.commitRecord(m, m.change(keys, nil, t.checked), done)
+}
+
+// hasWritten reports whether a prepared transaction has rows in a bucket, which a commit that was lost has shown.
+func (t *Ticketed) hasWritten(bucket keyspace.Bucket) bool {
+	return slices.ContainsFunc(t.keys, func(k *Key) bool { return k.Bucket == bucket })
 }
 
 // CommitWithDDL is Commit for a transaction that writes a row, and then alters all of them. It rolls back if it cannot.
