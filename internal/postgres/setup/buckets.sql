@@ -163,13 +163,11 @@ END
 $$;
 
 -- The transactions, prepared ones too, that may be adding rows to some tables or changing them. A migration that does so locks freshet.ownership.
--- One that has a ticket counts too. It has found its keys' buckets open, and may yet write to a table that has no triggers to test them.
 CREATE OR REPLACE FUNCTION freshet.writers(relations oid[]) RETURNS TABLE (transaction text, pid integer) LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
   SELECT DISTINCT virtualtransaction, pid FROM pg_catalog.pg_locks
   WHERE database = (SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()) AND pid IS DISTINCT FROM pg_backend_pid() AND granted
     AND (mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND relation IN (SELECT unnest(relations))
-      OR mode = 'RowShareLock' AND relation = 'freshet.ownership'::regclass
-      OR mode = 'RowExclusiveLock' AND relation = to_regclass('freshet.ticketed'))
+      OR mode = 'RowShareLock' AND relation = 'freshet.ownership'::regclass)
 $$;
 
 -- Waits for the present writers of some tables to end, and blocks nobody. One that locks a table later reads the catalog anew.

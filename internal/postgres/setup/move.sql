@@ -188,6 +188,7 @@ END
 $$;
 
 -- Waits for the writers that may not have seen a close. It blocks none.
+-- A transaction with a ticket counts too. It has found its keys' buckets open, and may yet write to a table that has no triggers to test them.
 CREATE OR REPLACE FUNCTION freshet.drain(patience interval DEFAULT '10 s') RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -195,7 +196,7 @@ BEGIN
     RAISE 'commit the close first' USING ERRCODE = 'active_sql_transaction';
   END IF;
   PERFORM freshet.begin_move('{0}');
-  PERFORM freshet.await_writers(ARRAY(SELECT freshet.tree(relation) FROM freshet.keys WHERE method <> 'whole'), clock_timestamp() + patience);
+  PERFORM freshet.await_writers(ARRAY(SELECT freshet.tree(relation) FROM freshet.keys WHERE method <> 'whole') || to_regclass('freshet.ticketed')::oid, clock_timestamp() + patience);
 END
 $$;
 

@@ -89,3 +89,33 @@ func TestAReleaseWaitsForATicketOfATableWithoutTriggers(t *testing.T) {
 	shardtest.Release(t, s.Primary(), "{0}")
 	expectNoTicket(t, late, "INSERT INTO trips VALUES (20) RETURNING freshet.ticket('trips:20')", "which shard 0 does not own")
 }
+
+// Nodes call such a ticket kept once its transaction commits, so that must not happen on a shard that has released the row.
+func TestAReleaseWaitsForAPreparedTicket(t *testing.T) {
+	t.Parallel()
+	s := startTicketing(t, pgtest.Options{}, func(spec *config.Spec) { spec.Tables[0].Interlock = config.InterlockOff })
+	conn := s.connect()
+	s.play(conn, "BEGIN; SELECT freshet.ticket('trips:10')")
+	s.exec("SELECT freshet.close('{0}')")
+	drained := make(chan error)
+	go func() { drained <- s.Primary().Exec(t.Context(), "SELECT freshet.drain('1 h')") }()
+	const draining = " FROM pg_stat_activity WHERE query ^@ 'SELECT freshet.drain' AND wait_event = 'PgSleep'"
+	shardtest.AwaitSQL(t, s.Primary(), "SELECT count(*) > 0"+draining)
+	run(t, conn, "PREPARE TRANSACTION 'late'")
+	expectError(t, s.Primary(), "SET LOCAL lock_timeout = '200 ms'; SELECT freshet.drain()", "lock timeout") // The first still has the move's lock.
+	s.crash()
+	if <-drained == nil {
+		t.Error("a drain that had begun did not wait")
+	}
+	expectError(t, s.Primary(), "SELECT freshet.drain('10 ms')", "it is prepared")
+}
+
+// Such a transaction may go on to wait for the set-up's locks, and PostgreSQL would not see the cycle.
+func TestASetUpDoesNotWaitForTheTicketOfAnotherTable(t *testing.T) {
+	t.Parallel()
+	s := startTicketing(t, pgtest.Options{})
+	s.exec("CREATE TABLE cars (id bigint PRIMARY KEY); CREATE TABLE notes (id bigint); GRANT ALL ON notes TO app")
+	s.play(s.connect(), "BEGIN; INSERT INTO notes VALUES (:row) RETURNING freshet.ticket()")
+	s.spec.Tables = append(s.spec.Tables, config.Table{Name: "cars", Relation: "cars"})
+	s.setUp()
+}
