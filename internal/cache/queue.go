@@ -3,6 +3,7 @@ package cache
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	// A queue is looked at again after retryInterval, and then ever less often, in case memory can answer it although
 	// no event said so. Each has its own time, so that thousands are never retried under one hold of the lock.
 	retryInterval = 50 * time.Millisecond
+	// One Tick looks at about tickReads of a shard's reads, since the other shards' polls wait for it.
+	tickReads = 512
 )
 
 // waiting is a shard's reads that are not yet answered.
@@ -326,17 +329,19 @@ func (s *waiting) retryAll(now clock.Instant) {
 	for _, wq := range s.all.Heap {
 		wq.retryAt, wq.due = now, now
 	}
-	s.tick(now)
+	s.tick(now, math.MaxInt)
 }
 
-func (s *waiting) tick(now clock.Instant) {
+// tick sees to the queues that are due, until it has looked at so many reads.
+func (s *waiting) tick(now clock.Instant, reads int) {
 	silent := s.keepers.Silent(now)
 	if silent {
 		for _, wq := range s.all.Heap {
 			wq.due = now
 		}
 	}
-	for wq := s.all.first(now); wq != nil; wq = s.all.first(now) {
+	for wq := s.all.first(now); wq != nil && reads > 0; wq = s.all.first(now) {
+		reads -= len(wq.waiters)
 		s.tickQueue(now, wq, silent)
 	}
 	s.onFeed = slices.DeleteFunc(s.onFeed, func(wq *queue) bool { return wq.closed })

@@ -87,7 +87,7 @@ func (s *shard) tick(now clock.Instant) (waiting bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.keepers.Tick(now, s.waiters.Load() > 0)
-	s.waiting.tick(now)
+	s.waiting.tick(now, tickReads)
 	return s.waiters.Load() > 0
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/freshet/freshet/internal/cache"
@@ -40,7 +41,8 @@ func (n *node) startUpkeep() (stop func()) {
 
 // ticker calls the cache's Tick: often while reads are waiting, and otherwise for each poll.
 type ticker struct {
-	timer *reactor.Timer
+	timer   *reactor.Timer
+	ticking atomic.Bool
 	// busy says that the timer is set to busyTick. The lock keeps the two together.
 	mu   sync.Mutex
 	busy bool
@@ -48,17 +50,27 @@ type ticker struct {
 
 func newTicker(n *node) *ticker {
 	t := new(ticker)
-	t.timer = n.loop.NewTimer(func() {
+	tick := func() {
+		if t.ticking.Swap(true) {
+			return // The Tick under way sets the timer.
+		}
 		now := clock.Now()
 		t.mu.Lock()
 		t.busy = false
-		t.timer.Reset(now.Next(n.cache.TickInterval()).Sub(now))
 		t.mu.Unlock()
-		if n.cache.Tick(now) {
-			t.hasten()
+		waiting := n.cache.Tick(now)
+		t.ticking.Store(false)
+		t.mu.Lock()
+		next := now.Next(n.cache.TickInterval()).Sub(clock.Now())
+		if t.busy = t.busy || waiting; t.busy {
+			next = busyTick
 		}
+		t.timer.Reset(next)
+		t.mu.Unlock()
 		n.mesh.Flush()
-	})
+	}
+	// A Tick waits for every shard's lock. On a swamped loop, the keepers' timers would wait with it.
+	t.timer = n.loop.NewTimer(func() { n.loop.Do(tick) })
 	return t
 }
 

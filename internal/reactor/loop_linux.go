@@ -15,9 +15,11 @@ const (
 	// A probe that is read a round late shortens every permit by as much, so a loop that is swamped
 	// by misses would never get the fills that end them. That relief costs twice the CPU time, so the round must come
 	// within relapseTime of another long one: a single one is usually a pause of the machine.
-	longRound   = 8 * time.Millisecond
-	relapseTime = 25 * time.Millisecond
-	reliefTime  = 250 * time.Millisecond
+	// The relief also lasts for twice the shorter of the two, or it would end in the middle of the next.
+	longRound     = 8 * time.Millisecond
+	relapseTime   = 25 * time.Millisecond
+	reliefTime    = 250 * time.Millisecond
+	longestRelief = 5 * time.Second
 )
 
 // instant is the time since the process started.
@@ -45,8 +47,11 @@ type Loop struct {
 	hasTasks atomic.Bool
 
 	// Only the loop's goroutine touches these.
-	woke, yielded, lastLong instant
-	running                 []func()
+	woke, yielded instant
+	// The last long round ended at lastLong, and took lastLength.
+	lastLong   instant
+	lastLength time.Duration
+	running    []func()
 	// later is the jobs that give way to all other work.
 	later []func()
 
@@ -92,9 +97,36 @@ func (l *Loop) Post(job func()) {
 // Soon is Post for a job that may run anywhere. It gets a goroutine of its own while the loop is swamped.
 func (l *Loop) Soon(job func()) {
 	if l.Swamped() {
-		go job()
+		go l.runAside(job)
 	} else {
 		l.Post(job)
+	}
+}
+
+// Do is Soon for a caller that is on the loop, which runs the job at once unless it is swamped.
+func (l *Loop) Do(job func()) {
+	if l.Swamped() {
+		go l.runAside(job)
+	} else {
+		job()
+	}
+}
+
+// runAside runs a job that a swamped loop has let go. If that would have made a long round, the loop stays swamped.
+func (l *Loop) runAside(job func()) {
+	began := readClock()
+	job()
+	if now := readClock(); now-began >= longRound {
+		l.relieve(now, now-began)
+	}
+}
+
+// relieve has the loop count as swamped, after work of some length.
+func (l *Loop) relieve(now instant, length time.Duration) {
+	until := int64(now + reliefTime + min(2*length, longestRelief))
+	l.swampedUntil.Store(max(until, l.swampedUntil.Load()))
+	if l.hasTasks.Load() {
+		anySwampedUntil.Store(max(until, anySwampedUntil.Load()))
 	}
 }
 
@@ -179,14 +211,11 @@ func (l *Loop) sleepParked(timeout time.Duration) readiness {
 // endRound notes how long the loop was awake.
 func (l *Loop) endRound(now instant) {
 	l.busy.Add(int64(now - l.woke))
-	if now-l.woke >= longRound {
+	if length := now - l.woke; length >= longRound {
 		if l.lastLong != 0 && l.woke-l.lastLong < relapseTime {
-			l.swampedUntil.Store(int64(now + reliefTime))
-			if l.hasTasks.Load() {
-				anySwampedUntil.Store(int64(now + reliefTime))
-			}
+			l.relieve(now, min(length, l.lastLength))
 		}
-		l.lastLong = now
+		l.lastLong, l.lastLength = now, length
 	}
 }
 

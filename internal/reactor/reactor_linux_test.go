@@ -331,3 +331,24 @@ func TestOnePauseDoesNotSwampALoop(t *testing.T) {
 		}
 	}
 }
+
+func TestALoopStaysSwampedThroughRoundsThatOutlastItsRelief(t *testing.T) {
+	const length = 6 * reliefTime
+	l := &Loop{woke: time.Hour}
+	for round := range 4 {
+		end := l.woke + length
+		if round >= 2 && instant(l.swampedUntil.Load()) < end {
+			t.Errorf("its tasks come back in the middle of round %d", round)
+		}
+		l.endRound(end)
+		l.woke = end
+	}
+}
+
+func TestALongJobKeepsALoopSwampedFromOutside(t *testing.T) {
+	l := &Loop{}
+	l.runAside(func() { time.Sleep(longRound) })
+	if l.swampedUntil.Load() == 0 {
+		t.Error("the next such job would run on the loop")
+	}
+}

@@ -21,6 +21,9 @@ func (*Loop) Close() {}
 // Soon runs job on a goroutine of its own.
 func (*Loop) Soon(job func()) { go job() }
 
+// Do calls job.
+func (*Loop) Do(job func()) { job() }
+
 // Timer is one of Go's.
 type Timer = time.Timer
 
