@@ -116,7 +116,9 @@ func (c *Cache) takeCopies(now clock.Instant, entries []protocol.Entry) (taken w
 		c.memory.PrefetchMissing(keys[:len(group)])
 		for i := range group {
 			c.withShard(group[i].Shard, func(s *shard) {
-				if s.feed.InsertCopy(now, &group[i]) {
+				// The other nodes have no more than a hint of such a row either, unless they are its homes.
+				hinted := c.memory.Past(keyspace.View(group[i].Key)).Hinted && s.keepers.Fresh(now)
+				if s.feed.InsertCopy(now, &group[i]) || hinted {
 					taken.Had++
 				} else if s.feed.Predates(&group[i]) {
 					taken.Behind = true

@@ -162,6 +162,11 @@ func (ks *Keepers) Behind(now clock.Instant) bool {
 	return now.Sub(ks.shard.next.Horizon) > ks.pollInterval+behindAge
 }
 
+// Fresh reports whether the feed's proofs let the node serve.
+func (ks *Keepers) Fresh(now clock.Instant) bool {
+	return now.Sub(ks.shard.next.Horizon) < protocol.Usable
+}
+
 // Silent reports whether no keeper has been heard for a second.
 func (ks *Keepers) Silent(now clock.Instant) bool { return now.Sub(ks.heardAt) > time.Second }
 

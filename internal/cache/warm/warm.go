@@ -36,7 +36,7 @@ const (
 
 // Taken says what became of some copies.
 type Taken struct {
-	// Had counts those that the node could serve already.
+	// Had counts those that the node could serve already, or knew where to find.
 	Had int
 	// Behind says that some were of no use, since their holder's feed has yet to reach the start of this node's.
 	Behind bool

@@ -231,3 +231,29 @@ func TestAFillOfARowThatANodeWithALateFeedHoldsGoesToNoOther(t *testing.T) {
 		}
 	})
 }
+
+// A node copies from each slot's first home, which has many rows that the other nodes have only heard of.
+func TestANodeThatWasAwayIsWarmThoughItLacksTheRowsThatWereReadOnce(t *testing.T) {
+	t.Parallel()
+	const keys = 8000
+	play(t, withCopies(placement.All, keys, 40_000), func(w *World) {
+		w.pass(2 * time.Second)
+		w.readAll(cache.Bounded, onNode(w.nodes[0]))
+		away := w.nodes[7]
+		w.pauseNode(away, 2*time.Second)
+		w.deregister(away)
+		// The copying never ends, as on a full link.
+		copied := 0
+		w.network.drops = func(_ *node, m protocol.Message) bool {
+			if m.WarmReply != nil {
+				copied += len(m.WarmReply.Entries)
+			}
+			return m.WarmReply != nil && copied > keys/2
+		}
+		w.pass(3500 * ms)
+		if entry := w.membership.find(away); copied == 0 || entry == nil || entry.State != placement.Active {
+			t.Errorf("after %d copies it is %+v", copied, entry)
+		}
+		w.network.drops = nil
+	})
+}
