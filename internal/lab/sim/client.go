@@ -288,6 +288,11 @@ func (q *request) Answer(answer cache.Answer) {
 		w.checker.Failf(check.Answers, "a read of %s was answered twice", q.Key.Name)
 	}
 	q.done = true
+	if link := &q.process.node.uplink; answer.Status == cache.Refused {
+		link.occupy(w.Now(), keyShare)
+	} else {
+		link.occupy(w.Now(), 1)
+	}
 	q.process.unanswered--
 	w.unanswered--
 	w.After(w.hop(), func() { q.answered(answer) })

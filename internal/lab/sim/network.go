@@ -52,7 +52,7 @@ func (w *World) hop() time.Duration { return w.Around(w.network.latency) }
 
 // send carries a message to whichever process the node is running when it arrives.
 func (w *World) send(from *node, toID placement.NodeID, message protocol.Message) {
-	to, weather := w.network.nodes[toID], w.network.weather
+	to := w.network.nodes[toID]
 	if w.network.watch != nil {
 		w.network.watch(from.id, toID, message)
 	}
@@ -63,6 +63,15 @@ func (w *World) send(from *node, toID placement.NodeID, message protocol.Message
 	if w.network.drops != nil && w.network.drops(to, message) {
 		return
 	}
+	if from == to {
+		w.deliver(from, to, message)
+	} else {
+		w.transmit(&from.uplink, &message, func() { w.deliver(from, to, message) })
+	}
+}
+
+func (w *World) deliver(from, to *node, message protocol.Message) {
+	weather := w.network.weather
 	if w.isCut(path{from: from, to: to}) || w.Chance(weather) {
 		return
 	}

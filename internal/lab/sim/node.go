@@ -41,6 +41,7 @@ type node struct {
 	etcd  virtual.Gate
 	// watchDelay is how much later than its own reads the node hears of changes in etcd.
 	watchDelay time.Duration
+	uplink     uplink
 	// lastArrival is when the last message that keeps its order gets here.
 	lastArrival virtual.Time
 	// Before ownersLateUntil, it does not hear what etcd has of the buckets' owners.
