@@ -22,11 +22,12 @@ import (
 func (s *fills) seekCopy(now clock.Instant, wq *queue, past memory.Past) bool {
 	unasked := !wq.search.Begun() && wq.want.sent == 0
 	if unasked && (past.Hinted || past.Evicted || s.cache.warmer.Cold(wq.slot)) && s.copyWouldServe(now, wq) {
+		queueing := s.keepers.Queueing()
 		if past.Evicted {
 			// The others may well have evicted the row too, and have no more room for it than this node.
-			wq.search = sibling.NewSearch(1, s.keepers.RoundTrip(), false)
+			wq.search = sibling.NewSearch(1, s.keepers.RoundTrip(), queueing, false)
 		} else {
-			wq.search = sibling.NewSearch(placement.Homes, s.keepers.RoundTrip(), past.Hinted && !s.keepers.Congested())
+			wq.search = sibling.NewSearch(placement.Homes, s.keepers.RoundTrip(), queueing, past.Hinted && queueing == 0)
 		}
 	}
 	return wq.search.Begun() && s.cache.siblings.Seek(now, &wq.search, s.id, wq.slot, wq.key)
@@ -35,7 +36,9 @@ func (s *fills) seekCopy(now clock.Instant, wq *queue, past memory.Past) bool {
 // copyWouldServe reports whether all that a queue lacks may be the row, and not a proof.
 func (s *fills) copyWouldServe(now clock.Instant, wq *queue) bool {
 	bypassed := s.feed.View().Bypass || s.cache.knowledge.Layout().Bypasses(wq.waiters[0].Key)
-	return !bypassed && !s.keepers.Behind(now) && !s.feed.Tracks(wq.key)
+	// A congested link makes the feed late too, but a copy serves for as long as hits do.
+	late := s.keepers.Behind(now) && !(s.keepers.Queueing() > 0 && s.keepers.Fresh(now))
+	return !bypassed && !late && !s.feed.Tracks(wq.key)
 }
 
 // copied takes another holder's answer, or a row that it spreads.

@@ -21,6 +21,8 @@ import (
 const (
 	// uselessPause keeps a fill that helps nobody from being repeated in a tight loop.
 	uselessPause = 25 * time.Millisecond
+	// On a congested link a want is repeated later by so many times a poll's queueing, since polls overtake wants and results.
+	repeatQueueings = 3
 	// mendingPatience is how long a read waits for the feed just after its table has gained a column. All reads of the
 	// table miss until the feed has passed that change, and their fills would wait far longer for permits.
 	mendingPatience = 100 * time.Millisecond
@@ -105,7 +107,7 @@ func (s *fills) sendWant(now clock.Instant, wq *queue) (again clock.Instant) {
 	}
 	w.to.Await(now)
 	// The guard forgets a want whose readers have all given up, and knows nothing of later ones.
-	w.sent, w.repeatAt, w.readers = now, now.Add(min(protocol.WantRepeat, want.Wait)), len(wq.waiters)
+	w.sent, w.repeatAt, w.readers = now, now.Add(min(protocol.WantRepeat+repeatQueueings*w.to.Queueing(), want.Wait)), len(wq.waiters)
 	w.background = wq.inBackground()
 	sent := want
 	sent.Asker.Background = w.background

@@ -3,7 +3,6 @@ package follow
 import (
 	"cmp"
 	"hash/crc32"
-	"slices"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
@@ -171,9 +170,14 @@ func (k *Link) Queueing() time.Duration {
 	return 0
 }
 
-// Congested reports whether the link to any keeper that answers is.
-func (ks *Keepers) Congested() bool {
-	return slices.ContainsFunc(ks.links, func(k *Link) bool { return !k.pulse.silent && k.Queueing() > 0 })
+// Queueing is the longest of any keeper that answers.
+func (ks *Keepers) Queueing() (longest time.Duration) {
+	for _, k := range ks.links {
+		if !k.pulse.silent {
+			longest = max(longest, k.Queueing())
+		}
+	}
+	return longest
 }
 
 // RoundTrip is the longest usual one to a keeper that answers.

@@ -11,13 +11,14 @@ import (
 )
 
 // A holder's answer is waited for during leastPatience and three of its round trips, but never beyond mostPatience.
-// A fixed time would send misses to the origin just when the nodes are busiest.
+// A fixed time would send misses to the origin just when the nodes are busiest. Three times the queueing of congested links comes on top,
+// since a fill would wait in those too.
 const leastPatience, mostPatience = 3 * time.Millisecond, 100 * time.Millisecond
 
 // Search is one key's requests to other holders, one after another. The zero Search has not begun.
 type Search struct {
-	begun     bool
-	roundTrip time.Duration
+	begun               bool
+	roundTrip, queueing time.Duration
 	// spread is as in protocol.CopyAsk.
 	spread bool
 	// next is the place among the slot's holders from which to go on, and left is how many more may be waited for.
@@ -28,8 +29,8 @@ type Search struct {
 }
 
 // NewSearch returns one that will wait for so many holders at most. Those that have seldom been asked are taken to be a round trip away.
-func NewSearch(holders int, roundTrip time.Duration, spread bool) Search {
-	return Search{begun: true, left: holders, roundTrip: roundTrip, spread: spread}
+func NewSearch(holders int, roundTrip, queueing time.Duration, spread bool) Search {
+	return Search{begun: true, left: holders, roundTrip: roundTrip, queueing: queueing, spread: spread}
 }
 
 // Begun reports whether it came from NewSearch.
@@ -65,7 +66,7 @@ type peer struct {
 
 // ask notes a request, and returns how long to wait for its answer. That is zero for a holder which has left an earlier one
 // unanswered for so long, as does one that is dead, frozen or of release 0.5. Its next answer makes it worth waiting for again.
-func (ps *peers) ask(now clock.Instant, id placement.NodeID, usualRoundTrip time.Duration) time.Duration {
+func (ps *peers) ask(now clock.Instant, id placement.NodeID, usualRoundTrip, queueing time.Duration) time.Duration {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	p := ps.byID[id]
@@ -73,7 +74,7 @@ func (ps *peers) ask(now clock.Instant, id placement.NodeID, usualRoundTrip time
 		p.owesSince = now
 		ps.byID[id] = p
 	}
-	patience := min(leastPatience+3*max(p.roundTrip, usualRoundTrip), mostPatience)
+	patience := min(leastPatience+3*max(p.roundTrip, usualRoundTrip), mostPatience) + 3*queueing
 	if now.Sub(p.owesSince) >= patience {
 		return 0
 	}
@@ -116,7 +117,7 @@ func (s *Siblings) Seek(now clock.Instant, search *Search, shard keyspace.Shard,
 		if holder.ID == s.Self || holder.State == placement.Joining {
 			continue
 		}
-		patience := s.peers.ask(now, holder.ID, search.roundTrip)
+		patience := s.peers.ask(now, holder.ID, search.roundTrip, search.queueing)
 		s.Send(holder.ID, protocol.Message{Shard: shard, CopyAsk: &protocol.CopyAsk{Sent: now, Key: key, Spread: search.spread && patience > 0}})
 		if patience > 0 {
 			search.awaited, search.due = holder.ID, now.Add(patience)

@@ -41,7 +41,7 @@ func TestASilentHomeIsWaitedForOnceAndAgainAfterItAnswers(t *testing.T) {
 			t.Fatalf("it asked %q and awaits %q, not %q and %q", a.asked, search.awaited, asked, awaited)
 		}
 	}
-	search := NewSearch(placement.Homes, 0, false)
+	search := NewSearch(placement.Homes, 0, 0, false)
 	expect(&search, first, first)
 	expect(&search, first)
 	now = search.Due()
@@ -50,13 +50,13 @@ func TestASilentHomeIsWaitedForOnceAndAgainAfterItAnswers(t *testing.T) {
 	search.Declined(second)
 	expect(&search, "")
 
-	search = NewSearch(placement.Homes, 0, false)
+	search = NewSearch(placement.Homes, 0, 0, false)
 	expect(&search, second, first, second)
 
 	// It was frozen for a second, which says little of its next answer.
 	now = now.Add(time.Second)
 	a.Heard(now, first, &protocol.Copy{Asked: 1})
-	search = NewSearch(placement.Homes, 0, false)
+	search = NewSearch(placement.Homes, 0, 0, false)
 	if expect(&search, first, first); search.Due().Sub(now) > 5*time.Millisecond {
 		t.Errorf("it would wait for %v", search.Due().Sub(now))
 	}

@@ -95,8 +95,11 @@ func (gd *Guard) Wanted(now clock.Instant, n *feed.Node, want *protocol.Want) {
 	d := ls.demands[want.Key]
 	if d != nil && d.state == served {
 		if want.Wait > 0 && want.Seen != d.current.lease.ID && now.Sub(d.current.filledAt) < gd.linger(d, n, want) {
-			d.askers = append(d.askers, asker{id: n.ID()})
-			gd.sendResult(n, d.current)
+			// On a congested link the result is still on its way, and a second would only lengthen the queue.
+			if onItsWay := d.wasSentTo(n) && want.Heard < d.current.filledAt; !onItsWay || !n.Congested() {
+				d.askers = append(d.askers, asker{id: n.ID()})
+				gd.sendResult(n, d.current)
+			}
 			return
 		}
 		ls.drop(d)
@@ -159,11 +162,15 @@ func outdated(now clock.Instant, n *feed.Node, want *protocol.Want) bool {
 
 // linger is how long a served demand's result answers a node's want.
 func (gd *Guard) linger(d *demand, n *feed.Node, want *protocol.Want) time.Duration {
-	wasSent := d.askedBy(n) || (!d.narrowed && n.Holds(keyspace.SlotOf([]byte(d.key))))
-	if wasSent && want.Heard >= d.current.filledAt {
+	if d.wasSentTo(n) && want.Heard >= d.current.filledAt {
 		return resultLinger
 	}
 	return gd.longestLinger(d.current)
+}
+
+// wasSentTo reports whether a served demand's result is known to have been sent to a node.
+func (d *demand) wasSentTo(n *feed.Node) bool {
+	return d.askedBy(n) || (!d.narrowed && n.Holds(keyspace.SlotOf([]byte(d.key))))
 }
 
 func (gd *Guard) longestLinger(g *grant) time.Duration {

@@ -23,7 +23,7 @@ import (
 const fewestHinted = 2*placement.Homes + 1
 
 // narrow distributes a fill by those rules, and reports whether it could.
-func (gd *Guard) narrow(now clock.Instant, g *grant, slot keyspace.Slot) bool {
+func (gd *Guard) narrow(now clock.Instant, g *grant, slot keyspace.Slot, lot float64) bool {
 	d := g.demand
 	homes, ok := gd.homesOf(slot)
 	if !ok || d.weight == 0 {
@@ -34,7 +34,7 @@ func (gd *Guard) narrow(now clock.Instant, g *grant, slot keyspace.Slot) bool {
 	once := d.first && len(d.askers) == 1 && !warming
 	forAll, forHomes := late || (!once && !d.held), !d.held
 	for _, n := range gd.nodes.All() {
-		isHome, keepsUp := slices.Contains(homes[:], n.ID()), !n.Congested() && !n.Backlogged()
+		isHome, keepsUp := n.ID() == homes[0] || (slices.Contains(homes[:], n.ID()) && !n.Congested()), n.HasRoom(lot)
 		switch {
 		case d.askedBy(n):
 			gd.sendResult(n, g)
