@@ -154,6 +154,9 @@ func (n *node) send(to placement.NodeID, message protocol.Message) {
 	}
 	if why := n.editions.refusal(); why == "" || void(&message, n.id, why) {
 		message.Edition = n.edition()
+		if message.Congested() {
+			n.mesh.NoteCongestion(to)
+		}
 		n.mesh.Send(to, message)
 	}
 }

@@ -129,7 +129,7 @@ func run(ctx context.Context, cfg *config.Node, logger *slog.Logger, rig Rig) er
 	n.mesh = peer.New(peer.Options[protocol.Message]{
 		Self: n.id, Credentials: peerCredentials(cfg), Starting: true, Loop: loop, Receive: n.receive, Discarded: n.noteEdition,
 		Size: protocol.Message.Size, Shared: protocol.Message.Shared, Payload: protocol.Message.Payload, Patience: protocol.Message.Patience,
-		Overtakes: protocol.Message.Overtakes, Logger: logger,
+		Overtakes: protocol.Message.Overtakes, LongestBacklog: protocol.Message.LongestBacklog, Logger: logger,
 	})
 	n.cache = cache.New(cache.Options{Self: n.id, Memory: n.memory, Board: shared.Board, Seed: rand.Uint64(), Send: n.send, Lose: n.logLoss, Relay: n.relayMisses})
 	defer n.mesh.Close()
@@ -207,6 +207,9 @@ func (n *node) receive(from placement.NodeID, batch []protocol.Message) {
 	now, accepted := clock.Now(), 0
 	for i := range batch {
 		if n.accept(now, from, &batch[i]) && (n.rig == nil || n.rig.Takes(from, &batch[i])) {
+			if batch[i].Congested() {
+				n.mesh.NoteCongestion(from)
+			}
 			batch[accepted] = batch[i]
 			accepted++
 		}

@@ -72,6 +72,21 @@ func (m Message) Patience() time.Duration {
 // waited behind wants and results, horizons would run out, every read would miss, and the backlog would never end.
 func (m Message) Overtakes() bool { return m.Poll != nil || m.Report != nil }
 
+// LongestBacklog, unless it is zero, is how old a link's backlog may be for the message to join it. Behind an older one it would come
+// after its reads have given up. Their successors would ask again, and so the backlog would never end.
+func (m Message) LongestBacklog() time.Duration {
+	switch {
+	case m.Copy != nil && m.Unawaited:
+		return 50 * time.Millisecond // Whoever misses the row will ask for it.
+	case m.Want != nil, m.Result != nil, m.CopyAsk != nil, m.Copy != nil, m.Uses != nil:
+		return 500 * time.Millisecond // half of a read's usual timeout
+	}
+	return 0
+}
+
+// Congested reports whether the message says that the link between its two nodes is.
+func (m Message) Congested() bool { return m.Poll != nil && m.Poll.Congested }
+
 // Shared is the part of Size that a keeper's log holds anyway, once for all nodes.
 func (m Message) Shared() int {
 	if m.Report == nil {

@@ -55,10 +55,10 @@ func (ks *Keepers) checkFeed(now clock.Instant) {
 	}
 }
 
-// askOthers asks each keeper but the source that could continue the feed.
+// askOthers asks each keeper but the source that could continue the feed. On a congested link a second feed would only make both later.
 func (ks *Keepers) askOthers(now clock.Instant, need wal.LSN) {
 	for _, k := range ks.links {
-		if k != ks.source && k.source != nil && !k.pulse.silent && k.base <= ks.shard.next.Applied {
+		if k != ks.source && k.source != nil && !k.pulse.silent && k.Queueing() == 0 && k.base <= ks.shard.next.Applied {
 			ks.pollKeeper(now, k, need)
 		}
 	}

@@ -29,6 +29,8 @@ type link[M any] struct {
 	rejected atomic.Bool
 	// urgent and late say that the link is on the mesh's list of that name.
 	urgent, late atomic.Bool
+	// congestedBeats counts the heartbeats for which the link is still taken to be congested.
+	congestedBeats atomic.Int32
 	// ready asks the link's goroutine to flush.
 	ready chan struct{}
 

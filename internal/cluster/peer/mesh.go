@@ -61,6 +61,8 @@ type Options[M any] struct {
 	Patience func(M) time.Duration
 	// Overtakes, if set, says that a message goes ahead of a backlog of those that do not.
 	Overtakes func(M) bool
+	// LongestBacklog, if it is set and not zero, has a message dropped rather than join a backlog that is older.
+	LongestBacklog func(M) time.Duration
 	// QueueBytes bounds the queues of all peers together. The default is 48 MiB.
 	QueueBytes int
 	Logger     *slog.Logger
@@ -107,7 +109,7 @@ func New[M any](options Options[M]) *Mesh[M] {
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.SetCredentials(options.Credentials)
-	m.lateTimer.Timer = options.Loop.NewTimer(m.flushLate)
+	m.lateTimer.Timer = options.Loop.NewTimer(func() { options.Loop.Do(m.flushLate) })
 
 	self := m.newLink(placement.Node{ID: options.Self})
 	m.links.Store(&map[placement.NodeID]*link[M]{options.Self: self})
@@ -127,6 +129,7 @@ func (m *Mesh[M]) beat() {
 		for id, l := range *m.links.Load() {
 			if id != m.options.Self {
 				l.beat()
+				l.calm()
 			}
 		}
 	}
@@ -164,11 +167,11 @@ func (m *Mesh[M]) SetPeers(nodes []placement.Node) {
 }
 
 // Send queues a message, which must not change afterwards. It leaves with the next Flush, or
-// within MostPatience. Send never blocks: it drops a message for an unknown node, and when
+// within MostPatience. Send never blocks: it drops a message for an unknown node or one that would come too late, and when
 // memory is short, the whole queue of the node that is furthest behind.
 func (m *Mesh[M]) Send(to placement.NodeID, message M) {
 	l := (*m.links.Load())[to]
-	if l == nil {
+	if l == nil || m.tooLate(l, message) {
 		m.dropped.Add(1)
 		return
 	}
@@ -189,6 +192,9 @@ func (m *Mesh[M]) Send(to placement.NodeID, message M) {
 	var patience time.Duration
 	if m.options.Patience != nil {
 		patience = m.options.Patience(message)
+	}
+	if l.congestedBeats.Load() > 0 {
+		patience = max(patience, congestedPatience)
 	}
 	if patience == 0 && !l.urgent.Swap(true) {
 		m.urgent.add(l)

@@ -4,6 +4,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"github.com/freshet/freshet/internal/model/clock"
 )
 
 const (
@@ -32,6 +35,7 @@ type queue[M any] struct {
 
 type batch[M any] struct {
 	messages []M
+	begun    clock.Instant
 	// bytes is what they take on the wire, and own what they add to memory.
 	bytes, own int
 	// ahead is the part of bytes that is in messages which may overtake.
@@ -68,7 +72,7 @@ func (q *queue[M]) batchFor(overtakes bool) *batch[M] {
 	}
 	if i < 0 || (!overtakes && q.batches[i].bytes-q.batches[i].ahead >= othersBytes) {
 		i = len(q.batches)
-		q.batches, q.spare = append(q.batches, batch[M]{messages: q.spare}), nil
+		q.batches, q.spare = append(q.batches, batch[M]{messages: q.spare, begun: clock.Now()}), nil
 	}
 	return &q.batches[i]
 }
@@ -82,6 +86,13 @@ func (q *queue[M]) size() int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.bytes
+}
+
+// olderThan reports whether there is a backlog of several batches, of which the first has waited for longer than age.
+func (q *queue[M]) olderThan(age time.Duration) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.batches) > 1 && clock.Now().Sub(q.batches[0].begun) > age
 }
 
 // take removes the oldest batch. It has no messages if there is none.

@@ -12,7 +12,7 @@ import (
 const (
 	// What is left halves every halvingTime of congestion, and would be whole again after regrowthTime of calm.
 	halvingTime  = 150 * time.Millisecond
-	regrowthTime = 10 * time.Second
+	regrowthTime = 5 * time.Second
 )
 
 // linkRoom paces those fills.

@@ -76,15 +76,15 @@ func (w *World) deliver(from, to *node, message protocol.Message) {
 		return
 	}
 	for again := true; again; again = w.Chance(weather) {
-		delay := w.hop()
+		queued := w.network.narrow[to].take(w.Now(), &message)
+		delay := w.hop() + queued
 		if w.Chance(weather) {
-			delay = w.Between(0, virtual.Pick(w.Loop, 20*ms, 300*ms, 3*time.Second))
+			delay = queued + w.Between(0, virtual.Pick(w.Loop, 20*ms, 300*ms, 3*time.Second))
 		} else if w.network.ordered || w.Chance(0.98) {
 			// Most messages keep their order, as they do on one connection.
 			delay = max(delay, to.lastArrival-w.Now())
 			to.lastArrival = w.Now() + delay
 		}
-		delay += w.network.narrow[to].take(w.Now(), &message)
 		w.After(delay+w.network.slow[path{from: from}]+w.network.slow[path{from: to}], func() {
 			if p := to.process; p != nil {
 				p.do(func() { p.receive(from.id, message) })

@@ -29,7 +29,8 @@ type uplink struct {
 }
 
 type shipment struct {
-	rows float64
+	rows     float64
+	queuedAt virtual.Time
 	// sent is called when the link has carried it.
 	sent func()
 }
@@ -43,7 +44,7 @@ func (l *uplink) occupy(now virtual.Time, rows float64) time.Duration {
 
 // transmit calls sent once a node's link has carried a message.
 func (w *World) transmit(l *uplink, message *protocol.Message, sent func()) {
-	p := shipment{rowsOf(message), sent}
+	p := shipment{rowsOf(message), w.Now(), sent}
 	switch {
 	case l.rowTime == 0 && !l.pumping:
 		l.carried += p.rows
@@ -51,6 +52,8 @@ func (w *World) transmit(l *uplink, message *protocol.Message, sent func()) {
 		return
 	case message.Overtakes():
 		l.ahead = append(l.ahead, p)
+	case len(l.behind) > 0 && message.LongestBacklog() > 0 && w.Now()-l.behind[0].queuedAt > message.LongestBacklog():
+		return
 	default:
 		l.behind = append(l.behind, p)
 	}
