@@ -136,3 +136,42 @@ A tester (a model) that had not written it tried the manual on PostgreSQL 16, 17
 
 With the look at rights, both conditions add 7 to 9 µs to a prepared one-row update of 27 to 30 µs under `modulo` or `crc32`, and 8 to 11 µs to a simple one. The look itself is about 1 µs of that.
 These are five rounds each on one core, with the tables mixed in one `pgbench`. Alternating whole runs of 2 s was useless on a busy machine: the plain update went from 50 to 117 µs.
+
+## The triggers' costs and details
+
+These add to [the manual](../docs/interlock.md#what-is-installed).
+
+- Each cached table and partition gets the triggers `freshet_insert`, `freshet_update`, `freshet_delete` and `freshet_truncate`, which also fire under `session_replication_role = replica`. Leave their comments, which record the table's name and that its rows were read.
+- Each primary key that has no comment gets one, by which Freshet knows a table that has come back from a dump. If no event trigger saw that restore, the table is refused until you run `SELECT freshet.publish()`.
+- To add the triggers, the set-up asks for the table's lock for 0.1 s at a time, and holds it briefly: about 0.5 s for 1,000 partitions.
+- On a shard that has closed or released a bucket, a table that is renamed, detached or given another key gets the trigger `freshet_moved_OID`, which goes on refusing writes to those buckets.
+  It slows writes, so drop it from a table that is no longer sharded, such as an archive.
+- With no event triggers and several shards, each partition has `freshet_latch_OID`, which does the same from the moment that it is detached.
+- Keep jobs that raise or reset sequences out of schema `freshet`. Reads go on after one, but earlier tokens get `LOST`, and a reset needs a new set-up. So do rows in its tables that make no sense.
+- A trigger blocks a change of the routing column if there are no event triggers, or the `ALTER TABLE` is in a `LANGUAGE sql` function.
+- A migration leaves rows unread if the table has over 256 MB, the migration is above read committed, or `freshet.check_rows` is `off`.
+- Freshet turns your own event triggers off around its commands, unless the set-up's role may not, or on PostgreSQL 16 the trigger is enabled always.
+- `freshet.publish()` holds up the writers of the tables that it reads. It can lock every cached table, so two calls would deadlock.
+- In a database made by `pg_dump --schema-only` after buckets have moved, the set-up first has you copy their list.
+
+These are microseconds added on PostgreSQL 18, to an update that takes 76 µs, or 2.9 µs a row in bulk.
+
+| | One shard | `modulo` | `crc32` | `postgres` | `murmur3` | `xxhash64` |
+| --- | --- | --- | --- | --- | --- | --- |
+| One row | 6 | 9 | 10 | 14 | 27 | 46 |
+| In bulk | 1.0 | 1.2 | 1.4 | 1.5 | 3.5 | 8.0 |
+
+`crc32` costs more before PostgreSQL 18. A connection's first write takes about 3 ms more, and its first token about 6 ms.
+
+## Rights in rare cases
+
+These add to [the manual](../docs/security.md#roles-in-postgresql).
+
+- The set-up also revokes rights that came from default privileges, and drops others' triggers and foreign keys on its tables. `freshet doctor` reports a right that is granted later.
+- `freshet.owners_trusted` also takes back Freshet's objects that were given to another role, which `freshet doctor` reports.
+- The set-up's role reads a table only with its owner's rights, also in a migration or a move, since a query runs the owner's index conditions and casts. In a read-only transaction it reads as nodes do, after [their check](../docs/security.md#code-in-cached-tables). If the role may not `SET ROLE` to the owner, the read also holds up `VACUUM` and migrations.
+- PostgreSQL lets any role hold a writer's lock on any table, with `PREPARE`. As that holds up DDL, so it can a move's `drain`, `release` or `take`, whose errors name the process to end. It can also [fail a set-up](../docs/known-issues.md). It stops no read, write or `reopen`.
+- The rule on code covers the functions, operators and domains of a table and of its ancestors, and a mover's reads as well as misses. Defaults, checks, triggers and generated columns may use any code.
+- Only the event triggers keep an owner from adding such code between a read's check and its plan. So without them, or before PostgreSQL 16.4, the table, its partitions, its ancestors and its schema must also belong to one of those roles.
+- If a table of any other owner uses code that belongs to the nodes' role, its migrations commit one at a time, and wait for a mover's reads.
+- Above read committed, the triggers cannot see what others have just added. So if any transaction has committed meanwhile, they refuse one that attaches another role's existing table, gives it a cached name, schema or owner, or makes an implicit cast from such a role's type. Run that at read committed.

@@ -85,3 +85,16 @@ and a frozen etcd leader held the first write for 0.8 to 2 s.
 A promotion that no keeper had seen used to count as new when one first did. [old-promotion](bugs/old-promotion.md) has the rule that replaced that, and the one history that is left.
 
 A `LOST` with no write lost is still possible where no stream ran: see [unnamed-timeline](bugs/unnamed-timeline.md).
+
+## Servers that are not admitted unasked
+
+These are the exact rules behind [admission](../docs/interlock.md#admission).
+
+- A node admits a primary by taking an advisory lock there. The first writer sees the lock, and stores the admission. A repeated set-up admits nothing.
+- Nodes do not admit what may be a side copy. That is a server whose old primary went on committing for over 2 s after the promotion, or one that was unlisted or out of reach
+  for that long while the old primary took writes, unless they saw that stop before the promotion. It is admitted once the old primary or one of its replicas follows it, once it is the only member that is not marked out, or by `freshet promoted`.
+- A server that never reached the old primary's timeline, such as a replica that missed the last failover, needs `freshet promoted`. It does not once the old primary follows it, or if it is the only member in service.
+- An admission holds for one data directory, as told by `backup_label.old`. It holds for one host name and port, unless the very same directory is started again with no reboot of its machine.
+- A set-up without a superuser goes by the port, its slot, and the last three IP addresses at which writers reached the server.
+  After a restart, writes wait until a writer comes by one of those, or a node admits the server. Any host has a Unix socket, loopback and link-local addresses, so **if all writers use those, as through a local pooler, each restart needs a node.**
+  If that role lacks `REPLICATION`, or Patroni has dropped the slot, a primary with replicas needs a node once after each crash, and after a restart that follows a `VACUUM FULL` of Freshet's tables.

@@ -65,3 +65,15 @@ PostgreSQL 18 on a shared machine, wall time in one run: the best of 30 fingerpr
 
 Each table reads its relation's partitions for itself. To read them once for all would be the next saving.
 But from 200 relations on, counted for each table, a probe takes no whole fingerprint: after its first reading, it reads only the groups of 32 partitions that were invalidated.
+
+## Limits on costly lists
+
+These add to [the advice in the manual](../docs/tables.md#keep-lists-small).
+
+- A list that costs over 1.5% of the origin limit slows the shard's other misses.
+- If PostgreSQL reads many more rows than that, as with a wider index, old statistics, dead rows or many ties, they count afterwards, and half of the limit pays for them, for up to 30 s a key.
+  Such keys wait their turn, and get no spot checks. The look-up's other misses wait only while three newly costly keys are unpaid.
+- A key that lacks the partition column makes each miss plan for every partition, which the limit does not count. That takes about 0.1 s for 1,000.
+- A full list is read again when a row leaves it.
+- Each edit copies its list. For lists over about 10 kB or 50 rows, a node does about 200 MB of that at once and 500 MB a second, counting 150 bytes more for each row. Beyond that it drops those that are written to.
+- With a `where`, make it partial with just that condition. A look-up is refused if its index neither has nor tests a column of its `where`.

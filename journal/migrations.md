@@ -42,3 +42,15 @@ Its first version missed Q205 and O203, since changes that were drawn evenly sel
 
 - `DROP TRIGGER` is not undone, and nodes refuse the table.
 - A table of over 256 MB, or a migration above read committed, leaves rows unread, with a warning. Reads that find no row are then refused.
+
+## What else a migration costs
+
+These rarer costs add to [the table in the manual](../docs/tables.md#schema-changes). None gives a wrong answer.
+
+- A newly cached table keeps rows for under 2 s at a time, until the transactions that were already writing to it end. So may one whose types or publication an open transaction has changed, or that gained a partition beside another table's long migration.
+- A transaction over `logical_decoding_work_mem` that was open during a migration may empty the table when it commits.
+- A volatile default rewrites the table, and widening a partitioned table's key replaces its primary key. Both drop all of its entries.
+- With no event triggers, a partitioned table's row is reloaded after each write, and the whole table after a migration.
+- Stored generated columns work, but before PostgreSQL 18 each write to such a row costs a miss.
+- With several shards, the set-up reads every key of a new table twice, while writes go on.
+- MikroORM drops a schema that it does not know, unless `ignoreSchema` names it.

@@ -146,3 +146,23 @@ another such row is streamed: see [K5](bugs/K5.md). And a copy that brings a del
 
 To remove a shard or a member is now put to the servers first, by the node that makes the change. It asks them directly, since a node that
 is starting has heard from no keeper. A server that does not answer within a second does not stand in the way of its own removal.
+
+## Restoring a table from before a move
+
+Such a backup has rows that the shard no longer owns.
+
+- To restore only some tables from before a move, set `PGOPTIONS='-c freshet.mover=on'`, or the moved rows fail the load. Then delete those [as after the move](../docs/resharding.md), and run the set-up.
+- A partition is attached before its rows are loaded, so restore one with `pg_restore --clean --table`, which leaves it detached. Delete its moved rows [with `freshet.owns_row`](../docs/resharding.md#jobs-during-a-move), and attach it. With no event triggers, run `SELECT freshet.note_restore()` first and `SELECT freshet.publish()` last.
+
+## Rare cases for operators
+
+These add to [the manual](../docs/resharding.md).
+
+- A mover uses `SET LOCAL`, since a plain `SET` would stay on a pooled connection.
+- On a shard with replicas, one call of `release` releases, and a later one gives the receipt once they all have that.
+- `freshet.check_uncached = off` needs a new call of `release`, also if you have a receipt already.
+- Migrations of cached tables wait for `release` and `take`. Both calls fail with 55000 while a table is missing or lacks its key.
+- If a shard is removed before the nodes have seen it with no bucket, sessions can be told that their writes there were lost.
+- A restored shard forgets its moves, and one that is down cannot object. So the nodes also remember each bucket's latest claims. They refuse its reads if two shards claim it, if it has been released since the claim,
+  or if a silent shard may have taken it. That last case arises if one shard is down while a new cluster or a lone node starts, or while another shard restarts unseen or is restored, as after a power cut.
+- Shards keep each bucket's last 16 receipts. A session that wrote to a copy restored to before a move gets `LOST`, since no receipt leads from there to the owner.

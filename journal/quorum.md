@@ -19,3 +19,11 @@ So the setting can only take a declared quorum away. While it is empty, has `*` 
 
 **What it gains.** In three crashes and three switchovers under a quorum no read was refused: see [stream-source](stream-source.md). The same
 faults were never timed under `acks: primary`, where the refusals last until the member returns or is marked out.
+
+## Details for operators
+
+These add to [the manual](../docs/postgresql.md#for-acks-quorum).
+
+- Even when a shard is treated as `acks: primary`, a key is refused while the list is not satisfied for its last commit, unless all members hold that. With a list other than `ANY 1` of all members, misses may also wait.
+- After each reload of the server's settings, reads need the primary until the list is seen to be in force. With a superuser's set-up on 64-bit Linux, that takes about 0.1 s, and
+  reads one flag through `/proc/self/mem`, which a security monitor may report. Otherwise a keeper must see a checkpoint at work and then a commit, or hear from one that has.

@@ -43,3 +43,13 @@ An asynchronous failover that keeps a write and not its record gives `LOST`.
 
 `TestATokenSaysThatItIsRecordedOnlyIfACrashLeavesTheRecord`, and those of [K4](bugs/K4.md), [U302](bugs/U302.md) and [returned-log](bugs/returned-log.md).
 The simulator's judge allows `LOST` for a recorded token only if the primary lacks that very record, or its note has left the ring.
+
+## Other ways to call it
+
+The manual gives the one form of `freshet.token` that always makes a record. These are the others, and its side effects.
+
+- With parameters or within `BEGIN`, the token may have no record, and its first read waits as a strict one does. A read-only session records nothing.
+- Inside another query or a function the call is slower, and makes its transaction fail if that goes on to write.
+- On an idle PostgreSQL 16 the call can take 25 times `wal_writer_delay`. It may emit an empty logical message with the prefix `freshet`.
+- After your own `COMMIT;`, psycopg2 begins no new transaction until you call its commit too.
+- A ticket stores the log's position in two sequences, and takes a second transaction id. Logical subscribers see nothing of it. A [move](../docs/resharding.md) waits for every open transaction that has one.

@@ -110,3 +110,12 @@ a quarter of the saved rows had changed, and the rest were new. Only a shorter p
 | **The same, with one sync at the end** | **-2%**, in the only run |
 
 The guess had been Go's scheduler, or the partitions' locks. It is the flush. Single runs differ by more than the target of 10%, so the last row is no proof that it is met. The slower rate makes a file of 2 GB 20 s older.
+
+## Which files are used
+
+These add to [the manual](../docs/operations.md#saved-rows).
+
+- Loading needs [scouts](../docs/lag.md#allowing-it), which read at most 4 GB of a shard's WAL. Without them it works only while another node has kept the shard since the save, for up to 20 s.
+- A node ignores files of another release or cluster, and rows from before a `freshet drop` or a change of `tables` or `routing`. It deletes them after two crashes within a minute of loading.
+- A node copies from its peers only the rows that it has not loaded.
+- Saving at 20 MB/s writes 1.7 TB a day. A stop allows its save 3 s, and 5 s for each GB, up to 60 s.

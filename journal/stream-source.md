@@ -81,3 +81,15 @@ level off; the full rate of 625 writes a second was not measured.
 **Wrong guess.** A probe was expected to cost little more than its catalog query, 143 µs in a tight loop
 ([schema.md](schema.md)). Here a whole probe took 0.5 to 0.8 ms of its backend's time, on a busy machine. Two keepers'
 regular probes alone take about 4% of a core for each shard.
+
+## What a member must allow for
+
+These are the reasons behind [the requirements](../docs/postgresql.md#requirements), and their rarer costs.
+
+- A keeper uses two WAL senders, and at most four, and one or two temporary slots. A shard has four keepers at times, and one more slot names its cluster.
+- Before 16.10 and 17.6, logical decoding can lose changes after DDL, or exhaust the server's memory. Release 18 needs generated columns published, hence the set-up after an upgrade to it.
+- Give each replica its member's `name` as `application_name`. Otherwise it serves no fills or streams after a failover while the old primary is down, and may serve none in a cascade.
+- `timer`: Cancels an overdue creation of a slot, on a replica of PostgreSQL 16. Ends a frozen node's fills, if those come by a Unix socket, or on 16 by a pooler. For that it runs 100 empty transactions a second, in statements of 1 s that a log of slow queries shows. It outlasts a frozen node by about 13 s.
+- With no slot to copy, the shard's reads go to the database meanwhile, within the origin limit, and [some can be refused](../docs/known-issues.md). If write transactions always overlap, that can last ten times their length.
+- A large transaction is streamed while it runs, so it does not hold up other commits for long. Its first 4 MB of rows replace the cached ones. Later rows, and those written in a savepoint, are only removed from the cache.
+  At ten million keys, or sooner if several are open, the table's cached rows are all dropped.
