@@ -19,3 +19,15 @@ The last was chosen because it needs no knowledge of why cookies are missing.
 A partitioned cookie has a suffix in its name. A request does not say which jar a cookie came from, so without it each removal would need a line for each jar, and a response has room for few.
 
 **A wrong guess:** that the test's browsers were independent. They had one address and agent, so the process merged their positions ([Y410](bugs/Y410.md)). Each now has its own agent.
+
+## Details of the middleware
+
+These add to [the manual](../docs/go-client.md#across-services).
+
+- Under `CookieMiddleware`, overlapping responses can be held for 50 ms, to share a cookie.
+- A response whose handler got `ErrWriteLost` is marked `no-store`. If a process repeats that error, a status of 500 or more becomes 409.
+- In place of a token of over 3 KB, a response may have only what is new, and an empty hash. It is marked `no-store`, unless it is private.
+- `Freshet-Location` leaves out the request's own origin.
+- A request to another host of the domain reads strictly for a few seconds after a write, unless `Options.CookieDomain` gives it the whole session.
+- A page's request reads strictly until the middleware's first cookie has come back. That lasts where a browser refuses cookies, or a script omits them.
+- Another site's frame reads strictly if third-party cookies are blocked. Over HTTPS the frame keeps positions of its own, which the user's tabs do not get.

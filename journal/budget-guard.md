@@ -174,3 +174,12 @@ That is not enough when the nodes and the store share too few cores: the keeper'
 - The stalled guard was taken for the reason why a killed node cost more than its target. It was 0.007 of a `lost_s` of 0.07. Most came
   3 s later, when the survivors copied the dead node's slots: see [above](#what-a-killed-node-cost).
 - The node's return was thought to cost more than its death. It takes no reads while it copies, and cost nothing that could be seen.
+
+## The rules in short
+
+These add to [the architecture](../docs/architecture.md#the-origin-limit). A keeper that may spend half of the limit is a *guard*.
+
+- Each keeper spends half of a shard's limit, so that losing one does not stop the fills. It may do so only while it holds a PostgreSQL advisory lock on a majority of the members.
+  Under `acks: primary`, or of two members, it needs all of them, or the primary's while etcd names that one. About 98% of the limit can be used.
+- A keeper that is far slower than its partner leaves its half and the feed to it for a while.
+- A node with more waiting reads than it can serve refuses further misses cheaply, so that hits and proofs go on.

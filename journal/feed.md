@@ -86,3 +86,14 @@ links fell. The simulator showed the same at 4 to 12 ms each way (`TestASlowNetw
 | One slow read made all ask both keepers for half a second. | It takes three in a row. | 1.05 to 1.14 |
 
 With the first remedies the same cluster passed, with nothing refused after its warm-up.
+
+## The rules in short
+
+These add to [the architecture](../docs/architecture.md#keeping-entries-right).
+
+- A node dates a proof by its own last message that the keeper had when the probes left, so no clocks are compared.
+- A list shows half of a commit: A node applies all of a commit's edits at once, and only to a list that has exactly the earlier commits.
+- A transaction changes millions of rows: Nodes get a Bloom filter of its keys, and drop what matches.
+- A node's link cannot carry the changed rows: The feed goes ahead of fills. If it still falls 0.9 s behind, it has only keys until the node has caught up.
+- A token names a position that will never come: A proof that is newer than the read satisfies any token.
+- Two nodes, the *reserves*, stand in for a shard's keepers when those have no proofs.

@@ -52,3 +52,11 @@ The tier passed the `restricted` level, had a pod in each zone before and after 
 Prometheus 2.34 scraped `workloads/demo.yaml` at a tenth of its scale. All 22 alert rules loaded and ran, and the conditions of six came true during its faults.
 Every query of the dashboard returned data, but "Unhealthy members" did so only while one was down, so it now shows the total too.
 Grafana is in neither Debian's packages nor the conda-forge ones at hand, so the dashboard has still not been opened.
+
+## What the chart was tested on
+
+These add to [the manual](../docs/kubernetes.md).
+
+- Tests roll the chart's pods, as plain processes, under load with no failed read.
+- Kubernetes 1.34's control plane has installed and scheduled it, with no kubelet. So pod networks, real mounts, memory limits, seccomp and SELinux are untested.
+- A pod is ready once it is warm. An outage of etcd or PostgreSQL restarts none. A drain evicts one node of a tier at a time.

@@ -65,3 +65,20 @@ One session read one row 500 times from idle local servers, in three rounds, on 
 - Nothing records a witness, since that is a write. So with no node and a share of 0, a session that has only read gets a needless `ErrWriteLost` after a crash, or after the restart of a run that wrote nothing.
 - A commit with `synchronous_commit` off shows before its flush, and a quiet server may not flush for 15 s. So `freshet.flushed` is kept, which then logs an empty message with no transaction id.
 - After a restart or a promotion, the primary takes all queries until a cached table is written.
+
+## Which server answers
+
+These add to [the manual](../docs/adopting.md#4-ramp). `rollout` asks the lent connection where its server is in the log, before and after the query, and puts that position in the token. It tries each replica's pool, and then the primary's.
+
+- A replica answers if it has all that the session wrote or saw, and is under 1.5 s behind. It must be streaming from the primary, and that must answer, and have written a cached table since it started.
+- A primary answers if it shows all that the session saw in Freshet or on a replica. While no node runs, a long statement that writes a cached table can keep it from telling.
+- An old primary that still runs answers only if neither the token nor a running node has met its successor. Otherwise its connection is closed.
+- An answer waits until what it showed is flushed, and under `acks: quorum` until the quorum holds it. `rollout` writes no data and takes no transaction id, but a quiet primary may log an empty message to flush.
+- A session that the primary has answered stays there for as long as it reads more often than the replicas lag.
+- Only nodes can tell a primary's crash or failover from a restore, for what a session has only read. If they give no verdict, the read is refused. At a share of 0 it gets `ErrWriteLost` instead, if no node answers or the primary is over 10 s old.
+- At most 10 fallbacks run at once by default. A read whose deadline comes before the client's `Timeout` gets none.
+- `freshet doctor --plan` is run again after each mended read, since a table has one replica identity, and a refused table hides its look-ups.
+- In the shadow, differences that timing explains are counted apart. A mistake that looks like lag, such as a counter that is off by one, shows only on rows that rest.
+- Under `rollout.Get` and `List`, a session's reads from Freshet cost as much as strict ones for 2 s after its query. A session that sees changes under 2 s old in Freshet stays there until the share is 0.
+- Under those two, `NeedsPrimary` holds for at least `MaxLag` after the session's write or its last read from Freshet, and after the primary's restart, promotion or take of a bucket. The token keeps notes of that, and so never becomes empty.
+  Each query is followed by one to the primary, which may commit to record the position. While the primary or its quorum is silent, an answer is refused unless a node has the same one.

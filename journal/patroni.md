@@ -53,3 +53,15 @@ We cannot say how much of that is the scout's. The test counts late reads for ha
 With Patroni's default timeouts, too, the other replica followed in time. The scout's gain shows where a replica does not: see `TestHitsGoOnWhileTheStreamedReplicaGetsNoLog`.
 
 One asynchronous switchover in ten, with those eight clusters, refused 0.3 s of reads, and ended 1.7 s after the promotion. It was not traced.
+
+## Details for operators
+
+These add to [the manual](../docs/patroni.md).
+
+- `acks: quorum` needs strict mode, since a lone primary otherwise acknowledges writes. After a promotion, the shard is treated as `acks: primary` until Patroni has chosen a synchronous replica.
+- Patroni drops [the slot that names the cluster](../docs/operations.md#a-second-cluster) when it restarts a server, and nodes put it back in about a second. Do not set `ignore_slots` for it: only `type: physical` would match, which also keeps departed members' slots.
+- Patroni 3.0.2 has undone a failover on a recent etcd too, after its primary was paused past the `ttl`.
+- A server that only starts as a primary may have been deposed. The callback admits it if the file's `patroni` addresses say that it is the leader or, under `members`, if the record names it.
+- Patroni promotes a crashed primary again. A superuser's set-up leaves a mark on the disk, with which that server admits itself. It needs the callback after a recursive `chown`, such as Kubernetes' `fsGroup`, with a new host name, port or path, and in [a few other cases](interlock-sql.md#the-disks-mark). `freshet doctor` warns of a mark that would not work.
+- Nodes ask Patroni every 2 s. Narrowing `patroni.hosts` removes no member.
+- A member is removed once Patroni has dropped it, it is silent, and no commit can wait for it. The last replica stays listed, and so does one that is marked out. A mark stays with the member's name at any address, until `freshet member in`. `freshet status` says what holds a change up.

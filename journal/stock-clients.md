@@ -32,3 +32,15 @@ go-redis reads `CLUSTER SHARDS`, which listed no replicas.
 | **A master's first slot names only replicas that hold all of its slots** | That is the only range whose replicas valkey-glide and rueidis heed. The others see a holder in each zone. |
 
 With two copies on 5 nodes, 2,000 reads now take 2,025 to 2,040 requests in all six clients, the test's own included. Reading from replicas adds none; node-redis still cannot.
+
+## Details for users
+
+These add to [the manual](../docs/redis-clients.md#clients).
+
+- While every node holds every key, rueidis stays in its zone with `SendToReplicas`, `EnableReplicaAZInfo` and `ReadNodeSelector: AZAffinityReplicasAndPrimaryNodeSelector(zone)`.
+- valkey-glide does so with `readFrom: "AZAffinityReplicasAndPrimary"` and `clientAz`. Without `readFrom`, it uses only one node in two or three.
+- Jedis and Lettuce are not in the tests. Neither retries `TRYAGAIN`, and Lettuce 6 needs its periodic topology refresh turned on.
+- valkey-benchmark follows no `MOVED` and pads numbers with zeros, so give it `-r 100000 MGET trips:1 trips:1__rand_int__`.
+- A node that stops in order redirects clients for 8 s. A client that is idle meanwhile, and does not refresh its map, can fail one read.
+- After a read has waited and got `TRYAGAIN`, its repeats on that connection wait at most 50 ms for the next 2.5 s.
+- rueidis retries until its context ends. valkey-glide can keep a frozen node for over a minute. By default redis-py forgets the address that you gave it.

@@ -82,3 +82,12 @@ The profile is flat: most of it prepares expressions, which PostgreSQL does anew
 | Reading the note's place once, fewer statements, and a cheaper spelling of the id | None |
 
 Our wrong guess was that the number of statements mattered. To reach 1.2, a ticket would have to do without its message or one of its stores, and [each is needed](tickets.md).
+
+## When a wrapper gets no token
+
+These add to [the manual](../docs/node-client.md#what-the-wrapper-does), for both Node.js and Python.
+
+- A token stands in for the ticket under `synchronous_commit = off`, or if the commit's wait for a replica is cancelled. It then waits until the write is durable.
+- A result waits for its token for at most the cache's timeout, and the write otherwise has none. The connection's next statement waits for the rest, as does the end of Django's `atomic`. A node-postgres pool replaces the connection.
+- Behind a pooler such as PgBouncer, a session also reads strictly for 2 s after each write that has no ticket, since its token may come from another server.
+- Prisma runs the `$transaction([...])` calls of one tick as that tick's first caller, whose session then reads strictly too. If that caller has no session, the writes get no token, so run background jobs in a session.
