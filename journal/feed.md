@@ -92,8 +92,8 @@ With the first remedies the same cluster passed, with nothing refused after its 
 These add to [the architecture](../docs/architecture.md#keeping-entries-right).
 
 - A node dates a proof by its own last message that the keeper had when the probes left, so no clocks are compared.
-- A list shows half of a commit: A node applies all of a commit's edits at once, and only to a list that has exactly the earlier commits.
-- A transaction changes millions of rows: Nodes get a Bloom filter of its keys, and drop what matches.
-- A node's link cannot carry the changed rows: The feed goes ahead of fills. If it still falls 0.9 s behind, it has only keys until the node has caught up.
-- A token names a position that will never come: A proof that is newer than the read satisfies any token.
+- So that no list shows half of a commit, a node applies all of a commit's edits at once, and only to a list that has exactly the earlier commits.
+- If a transaction changes millions of rows, nodes get a Bloom filter of its keys, and drop what matches.
+- If a node's link cannot carry the changed rows, the feed goes ahead of fills. If it still falls 0.9 s behind, it has only keys until the node has caught up.
+- A proof that is newer than the read satisfies any token, even one whose position will never come.
 - Two nodes, the *reserves*, stand in for a shard's keepers when those have no proofs.

@@ -147,7 +147,7 @@ These add to [the manual](../docs/interlock.md#what-is-installed).
 - On a shard that has closed or released a bucket, a table that is renamed, detached or given another key gets the trigger `freshet_moved_OID`, which goes on refusing writes to those buckets.
   It slows writes, so drop it from a table that is no longer sharded, such as an archive.
 - With no event triggers and several shards, each partition has `freshet_latch_OID`, which does the same from the moment that it is detached.
-- Keep jobs that raise or reset sequences out of schema `freshet`. Reads go on after one, but earlier tokens get `LOST`, and a reset needs a new set-up. So do rows in its tables that make no sense.
+- Keep jobs that raise or reset sequences out of schema `freshet`. Reads go on after one, but earlier tokens get `LOST`, and a reset needs a new set-up. Rows in Freshet's tables that make no sense need a new set-up too.
 - A trigger blocks a change of the routing column if there are no event triggers, or the `ALTER TABLE` is in a `LANGUAGE sql` function.
 - A migration leaves rows unread if the table has over 256 MB, the migration is above read committed, or `freshet.check_rows` is `off`.
 - Freshet turns your own event triggers off around its commands, unless the set-up's role may not, or on PostgreSQL 16 the trigger is enabled always.
@@ -172,6 +172,6 @@ These add to [the manual](../docs/security.md#roles-in-postgresql).
 - The set-up's role reads a table only with its owner's rights, also in a migration or a move, since a query runs the owner's index conditions and casts. In a read-only transaction it reads as nodes do, after [their check](../docs/security.md#code-in-cached-tables). If the role may not `SET ROLE` to the owner, the read also holds up `VACUUM` and migrations.
 - PostgreSQL lets any role hold a writer's lock on any table, with `PREPARE`. As that holds up DDL, so it can a move's `drain`, `release` or `take`, whose errors name the process to end. It can also [fail a set-up](../docs/known-issues.md). It stops no read, write or `reopen`.
 - The rule on code covers the functions, operators and domains of a table and of its ancestors, and a mover's reads as well as misses. Defaults, checks, triggers and generated columns may use any code.
-- Only the event triggers keep an owner from adding such code between a read's check and its plan. So without them, or before PostgreSQL 16.4, the table, its partitions, its ancestors and its schema must also belong to one of those roles.
+- Only the event triggers keep an owner from adding such code between a read's check and its plan. That is why, without them, the table's owner must be trusted too.
 - If a table of any other owner uses code that belongs to the nodes' role, its migrations commit one at a time, and wait for a mover's reads.
 - Above read committed, the triggers cannot see what others have just added. So if any transaction has committed meanwhile, they refuse one that attaches another role's existing table, gives it a cached name, schema or owner, or makes an implicit cast from such a role's type. Run that at read committed.

@@ -58,5 +58,5 @@ Grafana is in neither Debian's packages nor the conda-forge ones at hand, so the
 These add to [the manual](../docs/kubernetes.md).
 
 - Tests roll the chart's pods, as plain processes, under load with no failed read.
-- Kubernetes 1.34's control plane has installed and scheduled it, with no kubelet. So pod networks, real mounts, memory limits, seccomp and SELinux are untested.
+- Kubernetes 1.34's control plane has installed and scheduled the chart, with no kubelet. So pod networks, real mounts, memory limits, seccomp and SELinux are untested.
 - A pod is ready once it is warm. An outage of etcd or PostgreSQL restarts none. A drain evicts one node of a tier at a time.

@@ -240,7 +240,7 @@ These add to [the manual](../docs/lag.md). [changed-keys.md](changed-keys.md) sa
 
 - Each changed key still costs a read of PostgreSQL.
 - A scout does not help if the network is the bottleneck, or if replay and the primary's stream are both late.
-- It can name only the whole table after `TRUNCATE` or most kinds of `ALTER TABLE`, or for a key that is compressed, stored out of line or newer than its row.
+- A scout can name only the whole table after `TRUNCATE` or most kinds of `ALTER TABLE`, or for a key that is compressed, stored out of line or newer than its row.
 - It reads from the start of the oldest open write transaction. A gigabyte makes it seconds late, and past 4 GB it does not start.
 - It gives up at 100,000 open subtransactions, 64 MB of keys, or a record of 64 MB, and at DDL on a primary that no replica follows.
 - It reads PostgreSQL 16 to 19 on 64-bit little-endian machines. Version 19 is untested.

@@ -71,9 +71,9 @@ But from 200 relations on, counted for each table, a probe takes no whole finger
 These add to [the advice in the manual](../docs/tables.md#keep-lists-small).
 
 - A list that costs over 1.5% of the origin limit slows the shard's other misses.
-- If PostgreSQL reads many more rows than that, as with a wider index, old statistics, dead rows or many ties, they count afterwards, and half of the limit pays for them, for up to 30 s a key.
-  Such keys wait their turn, and get no spot checks. The look-up's other misses wait only while three newly costly keys are unpaid.
+- PostgreSQL may read many more rows than a miss has paid for, as with a wider index, old statistics, dead rows or many ties. The extra rows become a debt, which half of the limit pays off, for up to 30 s a key.
+  Keys that are known to be so costly take turns, and get no spot checks. If three keys that were not known to be costly are in debt at once, every key of that look-up is treated as costly.
 - A key that lacks the partition column makes each miss plan for every partition, which the limit does not count. That takes about 0.1 s for 1,000.
 - A full list is read again when a row leaves it.
 - Each edit copies its list. For lists over about 10 kB or 50 rows, a node does about 200 MB of that at once and 500 MB a second, counting 150 bytes more for each row. Beyond that it drops those that are written to.
-- With a `where`, make it partial with just that condition. A look-up is refused if its index neither has nor tests a column of its `where`.
+- A look-up is refused if its index neither has nor tests a column of its `where`.

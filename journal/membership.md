@@ -69,10 +69,10 @@ These add to [the operations page](../docs/operations.md).
 - `/readyz`: 200 while the node is warm and the others accept it. If no other was in service when it started, it must have been able to serve some shard. A new one must also reach each shard that they serve, and no member in service may refuse its login.
 - The record is also doubted if all nodes are killed in a cluster's first 4 s. While a member is silent, keepers read it up to 200 times a second for each node.
 - Without etcd, under `acks: primary`, a silent member stops its shard's reads. With `interlock: off`, reads are refused while an old primary is down, unless the new one has a quorum.
-- If nodes die, the others take over within about 2 s, provided that half of the nodes still hear each other. A shard stops if it loses its keepers and the two nodes that stand in for them.
+- If nodes die while etcd is down, the others take over within about 2 s, provided that half of the nodes still hear each other. A shard stops if it loses its keepers and the two nodes that stand in for them.
   A node that hears fewer than half, or has missed a change, refuses every read until it reaches etcd.
-- The first node to move closes the old etcd. Nodes that are still there act as if etcd were down, and none starts there. To go back, reload again.
-- If that node cannot reach the old etcd, others may still be using it. The same holds when nodes find etcd empty. No primary is then admitted, and reads need every member's answer,
+- In a move to another etcd, the first node to move closes the old etcd. Nodes that are still there act as if etcd were down, and none starts there. To go back, reload again.
+- If the first node to move cannot reach the old etcd, others may still be using it. The same holds when nodes find etcd empty. No primary is then admitted, and reads need every member's answer,
   until every node has arrived. `freshet status` names those that have not: run `freshet stopped` for any that is dead. The records are doubted if a node stops or restarts before it has arrived.
 - Nodes that are cut off look stopped. So before a cluster names its first primary, it leaves each member a replication slot, `freshet_OID_directory_home_…` (`…_lone_…` without etcd), in place of the last cluster's.
   A cluster that finds another's slot on its primary, or on one that is to succeed it, doubts [its record](../docs/operations.md#the-record) and admits no primary beside a silent member. The slot is inactive and holds back no WAL, so leave it, and exempt it from alerts on inactive slots.
