@@ -47,6 +47,11 @@ func (k *Keeper) ProbeFailed(now clock.Instant, member int, err error) {
 	k.guard.Disconnected(now, member)
 }
 
+// ProbeOverdue says that a probe has been out for long, and may yet be answered.
+func (k *Keeper) ProbeOverdue(now clock.Instant, member int, err error) {
+	k.prober.ProbeOverdue(now, member, err)
+}
+
 // Redialed takes the outcome of Redial: see prober.Prober.Redialed.
 func (k *Keeper) Redialed(now clock.Instant, member int, sent clock.Instant, primary origin.ServerTime, err error) {
 	k.prober.Redialed(now, member, sent, primary, err)

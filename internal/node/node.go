@@ -32,6 +32,7 @@ import (
 	"github.com/freshet/freshet/internal/node/forward"
 	"github.com/freshet/freshet/internal/postgres/doctor"
 	"github.com/freshet/freshet/internal/postgres/patroni"
+	"github.com/freshet/freshet/internal/postgres/probe"
 	"github.com/freshet/freshet/internal/protocol"
 	"github.com/freshet/freshet/internal/reactor"
 )
@@ -56,6 +57,7 @@ type node struct {
 	discovery discovery
 	editions  editions
 	login     login
+	redials   probe.Redials
 	mesh      *peer.Mesh[protocol.Message]
 	cluster   *cluster.Cluster
 	edge      *edge.Server

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -14,9 +13,6 @@ import (
 	"github.com/freshet/freshet/internal/postgres/refusal"
 	"github.com/freshet/freshet/internal/reactor"
 )
-
-// probeTimeout is for each step of a probe. Most have one, but the first takes about twenty round trips.
-const probeTimeout = 2 * time.Second
 
 // requests carries a keeper's requests for one member's probes. There is one at a time.
 type requests struct {
@@ -49,6 +45,7 @@ func (r *runner) probeLoop(task *reactor.Task, member int, requests *requests) {
 	var claim probe.Claim
 	var audit audit
 	logger := r.logger.With("member", target.Config().Name)
+	overdue := func() { r.do(func(now clock.Instant) { r.keeper.ProbeOverdue(now, member, probe.ErrOverdue) }) }
 	for r.ctx.Err() == nil {
 		if len(requests.waiting) == 0 {
 			task.Wait(time.Hour)
@@ -61,9 +58,8 @@ func (r *runner) probeLoop(task *reactor.Task, member int, requests *requests) {
 		}
 		prober.SetInterlock(r.interlock())
 		prober.Follow(origin.ServerTime(requests.reached.Swap(0)))
-		ctx, cancel := context.WithCancelCause(r.ctx)
-		limit := time.AfterFunc(probeTimeout, func() { cancel(context.DeadlineExceeded) })
-		prober.Progress = func() { limit.Reset(probeTimeout) }
+		ctx, vigil := r.node.redials.Watch(r.ctx, target, prober.Backend(), overdue)
+		prober.Progress = vigil.Step
 		sample, err := prober.Ask(ctx, question)
 		if err == nil {
 			err = notices.exchange(ctx, r.node, prober)
@@ -71,10 +67,10 @@ func (r *runner) probeLoop(task *reactor.Task, member int, requests *requests) {
 		if err == nil {
 			err = r.seekCompany(ctx, &claim, prober, question, &sample.Interlock)
 		}
-		if limit.Stop(); err != nil {
+		if err != nil {
 			err = cmp.Or(context.Cause(ctx), err)
 		}
-		cancel(nil)
+		vigil.End()
 		r.yieldToShutdown(target, err)
 		switch {
 		case err != nil && !failing && r.ctx.Err() == nil:
@@ -99,29 +95,24 @@ func (r *runner) probeLoop(task *reactor.Task, member int, requests *requests) {
 }
 
 // Redial implements keeper.Effects.
-func (r *runner) Redial(member int, sent clock.Instant) {
+func (r *runner) Redial(member int, since clock.Instant) {
 	r.queries[postgres.Redial]++
 	r.workers.Go(func() {
-		ctx, cancel := context.WithTimeout(r.ctx, probeTimeout)
-		defer cancel()
 		target, requests := r.target(member), r.probes[member]
-		booted, isPrimary, err := probe.Redial(ctx, target)
+		reached, err := r.node.redials.Redial(r.ctx, target, since)
 		r.yieldToShutdown(target, err)
-		if errors.Is(err, probe.ErrRedialUnderWay) {
-			return
-		}
 		// A lone address may lead to the old primary once more, after that has become a replica.
-		if err == nil && (isPrimary || len(r.probes) > 1) {
-			requests.reached.Store(int64(booted))
+		if err == nil && (reached.Primary || len(r.probes) > 1) {
+			requests.reached.Store(int64(reached.Booted))
 		}
 		var primary origin.ServerTime
-		if isPrimary {
-			primary = booted
+		if reached.Primary {
+			primary = reached.Booted
 		}
 		if wasBlind := requests.blind.Swap(err != nil); err != nil && !wasBlind && r.ctx.Err() == nil {
 			r.logger.Warn("a new connection to a member failed", "member", target.Config().Name, "error", err)
 		}
-		r.do(func(now clock.Instant) { r.keeper.Redialed(now, member, sent, primary, err) })
+		r.do(func(now clock.Instant) { r.keeper.Redialed(now, member, max(since, reached.Left), primary, err) })
 	})
 }
 

@@ -19,8 +19,8 @@ import (
 type Effects interface {
 	// Probe must lead to exactly one Probed or ProbeFailed.
 	Probe(member int, question origin.Question)
-	// Redial makes a new connection to a member, and leads to Redialed with the same sent, unless it fails beside an earlier one.
-	Redial(member int, sent clock.Instant)
+	// Redial asks for a new connection to a member that leaves no earlier than since. It leads to Redialed, with a sent between the two.
+	Redial(member int, since clock.Instant)
 	// ForceRecord makes the primary log a record of the running transactions.
 	ForceRecord(primary int)
 	Recording
@@ -138,6 +138,13 @@ func (pr *Prober) Probed(now clock.Instant, member int, sample *origin.Sample) (
 		pr.writer = Writer{sample.OldestWriter, now}
 	}
 	return shared, forked
+}
+
+// ProbeOverdue has a member count as failing until its probe ends. It ignores news that an answer has overtaken.
+func (pr *Prober) ProbeOverdue(now clock.Instant, member int, err error) {
+	if p := &pr.members[member]; p.inFlight && now.Sub(p.sent) >= AnswerAge {
+		p.err = err
+	}
 }
 
 // ProbeFailed takes the failure of a probe.

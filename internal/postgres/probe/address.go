@@ -2,56 +2,71 @@ package probe
 
 import (
 	"context"
-	"errors"
+	"fmt"
 
+	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/refusal"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
 
-// ErrRedialUnderWay says that a redial has failed without a WAL sender, which another connection had. That shows nothing.
-var ErrRedialUnderWay = errors.New("an earlier connection is still being made")
+// Reached is what a new connection found.
+type Reached struct {
+	// Left is just before the connection was begun.
+	Left clock.Instant
+	// Booted is the origin.Sample.Booted of the server that answered.
+	Booted  origin.ServerTime
+	Primary bool
+	// working has the node's probe sessions that are at work there, if they were asked for.
+	working []origin.PID
+}
 
-// Redial finds out where a member's URL leads now. It returns the origin.Sample.Booted of the server
-// that answers a new connection, and its role.
+// workingSQL lists the sessions of a name, but for those that have long been waiting for their client. A node
+// that still waits for such a session has lost its question or the answer.
+const workingSQL = `;SELECT pid FROM pg_stat_get_activity(NULL) WHERE application_name = %s::name
+  AND (wait_event IS DISTINCT FROM 'ClientRead' OR state_change > clock_timestamp() - interval '1.5 s')`
+
+// redial finds out where a member's URL leads now.
 //
 // It prefers a WAL sender, since that is to be had even when applications have used up max_connections.
-// If those are used up, an ordinary connection will do.
-func Redial(ctx context.Context, target postgres.Target) (booted origin.ServerTime, primary bool, err error) {
+// If those are used up, or the node's spare one is taken, an ordinary connection will do.
+func redial(ctx context.Context, target postgres.Target, listsWorking bool) (Reached, error) {
 	spare := target.SpareSender()
 	if spare.TryAcquire(1) {
 		defer spare.Release(1)
-		booted, primary, err = identify(ctx, target, postgres.ConnOptions{Purpose: postgres.Redial, Replication: true})
-		if refusal.Full(err) {
-			return identify(ctx, target, postgres.ConnOptions{Purpose: postgres.Redial})
+		reached, err := identify(ctx, target, postgres.ConnOptions{Purpose: postgres.Redial, Replication: true}, listsWorking)
+		if !refusal.Full(err) {
+			return reached, err
 		}
-		return booted, primary, err
 	}
-	booted, primary, err = identify(ctx, target, postgres.ConnOptions{Purpose: postgres.Redial})
-	if err != nil {
-		err = errors.Join(ErrRedialUnderWay, err)
-	}
-	return booted, primary, err
+	return identify(ctx, target, postgres.ConnOptions{Purpose: postgres.Redial}, listsWorking)
 }
 
-func identify(ctx context.Context, target postgres.Target, options postgres.ConnOptions) (booted origin.ServerTime, primary bool, err error) {
+func identify(ctx context.Context, target postgres.Target, options postgres.ConnOptions, listsWorking bool) (Reached, error) {
 	conn, err := target.Connect(ctx, options)
 	if err != nil {
-		return 0, false, err
+		return Reached{}, err
 	}
 	defer postgres.Close(conn)
-	rows, err := postgres.Query(ctx, conn, "SELECT "+sqltext.Booted+", pg_is_in_recovery()")
+	sql := "SELECT " + sqltext.Booted + ", pg_is_in_recovery()"
+	if listsWorking {
+		sql += fmt.Sprintf(workingSQL, sqltext.Literal(target.ApplicationName(postgres.Probe)))
+	}
+	rows, err := postgres.Query(ctx, conn, sql)
 	if err != nil {
-		return 0, false, err
+		return Reached{}, err
 	}
 	r := reply{rows: rows}
 	row := r.row(2)
-	booted = origin.ServerTime(r.number(row[0]))
-	return booted, row[1] == "f", r.err
+	reached := Reached{Booted: origin.ServerTime(r.number(row[0])), Primary: row[1] == "f"}
+	for r.err == nil && len(r.rows) > 0 {
+		reached.working = append(reached.working, origin.PID(r.number(r.row(1)[0])))
+	}
+	return reached, r.err
 }
 
-// Follow takes a result of Redial. If that is another server, the next probe connects anew.
+// Follow takes the Booted of a redial. If that is another server, the next probe connects anew.
 func (p *Prober) Follow(booted origin.ServerTime) {
 	if p.session != nil && booted != 0 && booted != p.session.booted {
 		p.Close()

@@ -48,7 +48,7 @@ type Prober struct {
 	slotsAt time.Time
 
 	// Progress, if set, is called between the steps of a probe that has to connect, or to load the catalog.
-	Progress func()
+	Progress func(Backend)
 }
 
 // New returns a prober, which connects when it is first used.
@@ -119,6 +119,7 @@ func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample 
 		if err := p.refusals.Try(time.Now()); err != nil {
 			return sample, false, err
 		}
+		p.progress()
 		if p.session, err = connect(ctx, p.target, p.lifetime); err != nil {
 			if _, unfit := errors.AsType[postgres.UnfitRelease](err); unfit || refusal.Lasting(err) {
 				p.refusals.Fail(time.Now(), err)
@@ -230,7 +231,7 @@ func (p *Prober) complete(ctx context.Context, r reading, wasLocked origin.Locks
 
 func (p *Prober) progress() {
 	if p.Progress != nil {
-		p.Progress()
+		p.Progress(p.Backend())
 	}
 }
 

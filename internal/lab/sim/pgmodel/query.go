@@ -167,7 +167,7 @@ func (m *Member) applicationName() string {
 	return m.Name
 }
 
-// Dial answers as probe.Redial would.
+// Dial answers as probe.Redials would.
 func (m *Member) Dial(reply func(primary origin.ServerTime, err error)) {
 	var primary origin.ServerTime
 	m.query(func() {
