@@ -54,7 +54,7 @@ They skip a transaction that has no id, whose commit would otherwise begin to wa
 
 A ticket's position is its mark, so no position shows that a server has the commit. A lent replica must have replayed the mark, and then say that the transaction has ended.
 For `Get` and `List`, a ticket ages from the first snapshot of the primary that shows it ended, and not from its first sighting, which can precede the commit.
-With no node, a primary vouches for an earlier run's ticket by the note's reach and `pg_xact_status`. It cannot for a range of transactions, which some forty writes with no node's answer leave, so a restart then gives that session a needless alarm.
+With no node, a primary vouches for an earlier run's ticket by the note's reach and `pg_xact_status`. For a range of transactions, which some forty writes with no node's answer leave, it goes by the note's `done` or a clean stop ([TKT3](bugs/TKT3.md)).
 
 ## Cost
 

@@ -102,8 +102,12 @@ func (r run) keeps(part token.Part) bool {
 	}
 	note, next, intact := r.endedRun(part)
 	// Past the record, a crash or a promotion may have been that of a restored copy.
-	stoppedCleanly := !next.Recovered && next.Interlude == 0 && (note.Upgraded || part.Place().Timeline == r.end.Timeline)
-	return intact && (part.Asks() <= note.Reach || (stoppedCleanly && !part.Recorded()))
+	return intact && (part.Asks() <= note.Reach || (r.stoppedCleanly(part, note, next) && !part.Recorded()))
+}
+
+// stoppedCleanly reports whether the database has all of the log of a part's run, given that run's note and the next.
+func (r run) stoppedCleanly(part token.Part, note, next origin.Note) bool {
+	return !next.Recovered && next.Interlude == 0 && (note.Upgraded || part.Place().Timeline == r.end.Timeline)
 }
 
 // endedRun returns the note of a part's run and the next one. Intact says that there are both, that the part lies

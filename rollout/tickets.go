@@ -87,6 +87,8 @@ func (p *primary) askIfUnended(ctx context.Context, part token.Part) {
 type commits struct {
 	mu  sync.Mutex
 	ids map[token.ID]bool
+	// done has, for some of those runs, an id below which the database has the end of every transaction.
+	done map[token.Incarnation]token.ID
 }
 
 // maxCommits bounds them. To forget one only costs a question.
@@ -103,10 +105,20 @@ func (c *commits) add(ids []token.ID) {
 	}
 }
 
-func (c *commits) has(id token.ID) bool {
+func (c *commits) addDone(of token.Incarnation, below token.ID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.ids[id]
+	if c.done == nil {
+		c.done = map[token.Incarnation]token.ID{}
+	}
+	c.done[of] = max(c.done[of], below)
+}
+
+// vouchFor reports whether the database has all that a ticket's transactions committed, given that it has the mark.
+func (c *commits) vouchFor(part token.Part) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return part.ID < c.done[part.Incarnation] || (part.Kind != token.Many && c.ids[part.ID])
 }
 
 // hasMark reports whether a ticket is of an earlier run, whose log this database has up to the mark.
@@ -115,26 +127,52 @@ func (r run) hasMark(part token.Part) bool {
 	return intact && part.Mark() <= note.Reach
 }
 
-// keepsTicket is keeps for a ticket of an earlier run. It holds only after learnCommits. Of several transactions in one part, only nodes can tell.
-func (r run) keepsTicket(part token.Part) bool {
-	return part.Kind != token.Many && r.hasMark(part) && r.commits.has(part.ID)
-}
+// keepsTicket is keeps for a ticket of an earlier run. It holds only after learnCommits.
+func (r run) keepsTicket(part token.Part) bool { return r.hasMark(part) && r.commits.vouchFor(part) }
 
 // learnCommits asks for what keeps needs to know of some parts. If this very run does not answer, they stay in doubt.
 func (r run) learnCommits(ctx context.Context, ask Primary, parts ...token.Part) {
-	var unknown []token.Part
-	for _, part := range parts {
-		if part.IsTicket() && part.Kind != token.Many && r.hasMark(part) && !r.keepsTicket(part) {
-			unknown = append(unknown, part)
-		}
-	}
-	if len(unknown) == 0 {
+	isUnknown := func(part token.Part) bool { return part.IsTicket() && r.hasMark(part) && !r.keepsTicket(part) }
+	if !slices.ContainsFunc(parts, isUnknown) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, spare(ctx, bound))
 	defer cancel()
-	said, err := askEndings(ctx, ask, unknown)
+	var single []token.Part
+	for _, part := range parts {
+		if !isUnknown(part) {
+			continue
+		} else if part.Kind == token.Many {
+			r.learnDone(ctx, ask, part)
+		} else {
+			single = append(single, part)
+		}
+	}
+	if len(single) == 0 {
+		return
+	}
+	said, err := askEndings(ctx, ask, single)
 	if err == nil && token.IncarnationOf(said.booted) == r.incarnation {
 		r.commits.add(said.committed)
 	}
+}
+
+// doneSQL also gives the done of a run's notes: see ticket.Note.
+const doneSQL = `SELECT freshet.booted(), pg_snapshot_xmin(pg_current_snapshot())::text::bigint,
+  coalesce(max(pg_sequence_last_value(freshet.note_field(note, 'done'))), 0) FROM generate_series(0, 15) note
+WHERE pg_sequence_last_value(freshet.note_field(note, 'booted')) = %[1]d AND pg_sequence_last_value(freshet.note_field(note, 'ticketer')) = %[1]d`
+
+// learnDone is for a part that stands for many transactions. Their statuses would not do, since others between them may have aborted.
+// A run that stopped cleanly has ended all of them in its own log, but for those that were prepared.
+func (r run) learnDone(ctx context.Context, ask Primary, part token.Part) {
+	note, next, _ := r.endedRun(part)
+	var booted, oldest, done int64
+	err := ask(ctx, fmt.Sprintf(doneSQL, note.Booted), &booted, &oldest, &done)
+	if err != nil || token.IncarnationOf(origin.ServerTime(booted)) != r.incarnation {
+		return
+	}
+	if r.stoppedCleanly(part, note, next) {
+		done = max(done, oldest)
+	}
+	r.commits.addDone(part.Incarnation, token.ID(done))
 }

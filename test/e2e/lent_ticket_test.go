@@ -1,7 +1,11 @@
 package e2e
 
 import (
+	"slices"
+	"strings"
 	"testing"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
@@ -43,4 +47,57 @@ func TestWithNoNodeATicketWhoseCommitACrashTookIsLost(t *testing.T) {
 	check(t, s.Primary().Start(t.Context()))
 	a.gets(s, "1 1", later)
 	a.gets(s, "lost 1", ticket)
+}
+
+// No answer of a node merges such a session's tickets, so the oldest become one part.
+func TestWithNoNodeASessionOfManyWritesGetsNoNeedlessAlarm(t *testing.T) {
+	t.Parallel()
+	a := withNoNode(t, solo)
+	s := a.shards[0]
+	write := func(rev int) string {
+		session, conn := a.gone.NewSession(), pgtest.Connect(t, s.Primary().DSN)
+		for range 60 {
+			var ticket string
+			check(t, conn.QueryRow(t.Context(), "UPDATE trips SET rev = $1 RETURNING freshet.ticket()", rev).Scan(&ticket))
+			check(t, session.Add(ticket))
+		}
+		// Its newest tickets would get a verdict of their own.
+		many, _, _ := strings.Cut(session.Token(), ",")
+		check(t, complain(strings.HasPrefix(many, "f2.m."), "the token is %s", session.Token()))
+		return many
+	}
+	a.write(s, 1)
+	stopped := write(2)
+	s.restart(s.Primary())
+	a.gets(s, "2 2", stopped)
+
+	crashed := write(3)
+	s.exec("SELECT freshet.tend_note(), pg_logical_emit_message(true, 'test', '')") // About one ticket in a hundred does that.
+	restore := s.snapshot(s.Members...)
+	a.gets(s, "3 3", stopped, crashed)
+
+	undone := write(4)
+	s.restart(s.Primary())
+	restore()
+	a.gets(s, "3 3", stopped, crashed)
+	a.gets(s, "lost 3", undone)
+}
+
+func TestWithNoNodeACrashThatTookOneOfManyTicketsIsReported(t *testing.T) {
+	t.Parallel()
+	a := withNoNode(t, solo)
+	s := a.shards[0]
+	a.write(s, 1)
+	session, open, conn := a.gone.NewSession(), pgtest.Connect(t, s.Primary().DSN), pgtest.Connect(t, s.Primary().DSN)
+	_, err := open.Exec(t.Context(), "BEGIN; UPDATE trips SET rev = 2")
+	check(t, err)
+	for _, on := range append([]*pgx.Conn{open}, slices.Repeat([]*pgx.Conn{conn}, 60)...) {
+		var ticket string
+		check(t, on.QueryRow(t.Context(), "SELECT freshet.ticket()").Scan(&ticket))
+		check(t, session.Add(ticket))
+	}
+	s.exec("SELECT freshet.tend_note(), pg_logical_emit_message(true, 'test', '')")
+	s.Primary().Kill()
+	check(t, s.Primary().Start(t.Context()))
+	a.gets(s, "lost 1", session.Token())
 }
