@@ -43,7 +43,7 @@ So a store with tickets off pays no round trip, and every error of a token is st
 | `CALL` in place of `SELECT` | It saved 0.04. We believe, but did not check, that PostgreSQL 16's `pg_stat_statements` would take an entry for each key. |
 
 A ticket cannot see whether its commit waited. So under a quorum our clients get one only while the backend has evidence that commits wait, and only with warnings shown. Otherwise they take a token, which looks at the replicas.
-**One thing is no longer noticed:** a deferred trigger that lowers `synchronous_commit`. `SET CONSTRAINTS ALL IMMEDIATE` would show it, but changes what such triggers do.
+A deferred trigger can undo both after the ticket, so the first two forms also hold a cursor across the `COMMIT` ([TKT4](bugs/TKT4.md)). The figures below are from before that.
 
 **`Session.Commit` still reads pgx's private fields.** Tickets change none of [the reasons](write-owns-the-transaction.md): `tx.Commit` does not show a cancelled wait's warning, cannot share a round trip, and fails when `BeginFunc` repeats it.
 

@@ -131,6 +131,14 @@ func (w *write) visible() (visible bool) {
 	return visible
 }
 
+// deferred returns SQL that has a statement run in a trigger, when the transaction commits.
+func deferred(statement string) string {
+	return `CREATE FUNCTION pg_temp.weaken() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN ` + statement + `; RETURN NULL; END';
+		CREATE TEMP TABLE late (id int);
+		CREATE CONSTRAINT TRIGGER weaken AFTER INSERT ON late INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION pg_temp.weaken();
+		INSERT INTO late VALUES (1)`
+}
+
 func TestCommit(t *testing.T) { withAndWithoutTickets(t, 1, config.AcksQuorum, testCommit) }
 
 func testCommit(t *testing.T, shard *pgshard.Shard, tickets bool) {
@@ -224,29 +232,12 @@ func testCommit(t *testing.T, shard *pgshard.Shard, tickets bool) {
 		for _, sql := range []string{
 			"SET LOCAL synchronous_commit = off", "SET LOCAL synchronous_commit = local",
 			"SET LOCAL synchronous_commit = remote_write", "SET synchronous_commit = false",
+			deferred("SET LOCAL synchronous_commit = off"),
 		} {
 			w := begin(t, primary, sql)
 			if err := w.expect(t.Context(), freshet.ErrUnacknowledged); !w.visible() {
 				t.Errorf("%s: not committed: %v", sql, err)
 			}
-		}
-	})
-
-	t.Run("that a deferred trigger weakens has a token only once it is durable", func(t *testing.T) {
-		if tickets {
-			return // A ticket comes before the trigger, as the manual says.
-		}
-		w := begin(t, primary, `CREATE FUNCTION pg_temp.weaken() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN SET LOCAL synchronous_commit = off; RETURN NULL; END';
-			 CREATE TEMP TABLE late (id int);
-			 CREATE CONSTRAINT TRIGGER weaken AFTER INSERT ON late INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION pg_temp.weaken();
-			 INSERT INTO late VALUES (1)`)
-		inserted := pgtest.Value[string](t, primary, "SELECT pg_current_wal_insert_lsn()::text")
-		check(t, w.expect(t.Context(), nil))
-		const held = "SELECT flush_lsn > $1::pg_lsn AND flush_lsn >= $2::pg_lsn FROM pg_stat_replication"
-		parts, err := token.Parse(nil, []byte(w.session.Token()))
-		check(t, err)
-		if !pgtest.Value[bool](t, primary, held, inserted, parts[0].Place().LSN.String()) {
-			t.Error("the replica lacks the commit")
 		}
 	})
 
@@ -334,6 +325,7 @@ func TestCommitOnAShardWithoutReplicas(t *testing.T) {
 func testCommitOnAShardWithoutReplicas(t *testing.T, shard *pgshard.Shard, _ bool) {
 	check(t, begin(t, shard.Primary(), "SET LOCAL synchronous_commit = local").expect(t.Context(), nil))
 	_ = begin(t, shard.Primary(), "SET LOCAL synchronous_commit = off").expect(t.Context(), freshet.ErrUnacknowledged)
+	check(t, begin(t, shard.Primary(), deferred("SET LOCAL synchronous_commit = local")).expect(t.Context(), nil))
 
 	releaseBucket(t, shard.Primary())
 	if err := begin(t, shard.Primary(), "SET LOCAL synchronous_commit = off").expect(t.Context(), freshet.ErrUnacknowledged, "trips:1"); !errors.Is(err, freshet.ErrWrongShard) {

@@ -214,6 +214,38 @@ func TestATicketAloneStillShowsACancelledWait(t *testing.T) {
 	}
 }
 
+func TestATicketAloneStillShowsWhatADeferredTriggerDoes(t *testing.T) {
+	t.Parallel()
+	shard, _ := startShard(t, 1, config.AcksQuorum)
+	primary, unacknowledged := shard.Primary(), outcome{err: freshet.ErrUnacknowledged, trips: 1}
+	pgtest.Exec(t, primary, "CREATE ROLE app LOGIN PASSWORD 'app'; GRANT ALL ON trips TO app")
+	pooler := shardtest.StartPooler(t, primary, "app")
+	for _, bySQL := range []bool{false, true} {
+		for _, url := range []string{primary.DSN, pooler} {
+			l := habitual(t, url, bySQL)
+			l.expect(unacknowledged, "DISCARD TEMP;"+deferred("SET LOCAL synchronous_commit = local; SET LOCAL client_min_messages = error"))
+			l.expect(ticketed, "")
+		}
+	}
+	l := habitual(t, primary.DSN, false)
+	shard.Replicas()[0].Pause()
+	defer shard.Replicas()[0].Resume()
+	go cancelWait(t, primary, l.conn.PgConn().PID())
+	l.expect(unacknowledged, deferred("SET LOCAL client_min_messages = error"))
+}
+
+// A query that is cancelled just after its COMMIT leaves its cursor open.
+func TestACommitClosesTheCursorThatAnotherLeft(t *testing.T) {
+	t.Parallel()
+	shard, _ := startShard(t, 0, config.AcksPrimary)
+	for _, l := range []*link{habitual(t, shard.Primary().DSN, false), newLink(t, shard.Primary().DSN, true)} {
+		_, err := l.conn.Exec(t.Context(), "DECLARE freshet_commit CURSOR WITH HOLD FOR SELECT 1")
+		check(t, err)
+		l.expect(outcome{ticket: true, trips: 2}, "")
+		l.expect(ticketed, "")
+	}
+}
+
 func cancelWait(t *testing.T, primary *pgshard.Member, pid uint32) {
 	if primary.Await(t.Context(), "the commit", "SELECT wait_event IS NOT DISTINCT FROM 'SyncRep' FROM pg_stat_activity WHERE pid = $1", pid) == nil {
 		_ = primary.Exec(t.Context(), "SELECT pg_cancel_backend($1)", pid)

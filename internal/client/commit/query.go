@@ -26,6 +26,9 @@ const (
 	// freshet.ticket knows our queries by savepointSQL, and refuses them unless a commit with no warning will be durable.
 	savepointSQL = "SAVEPOINT freshet_commit;"
 	retreatSQL   = "ROLLBACK TO freshet_commit;"
+	// watchSQL has COMMIT warn if a deferred trigger has made it too weak. A held cursor is all that runs after those triggers.
+	watchSQL   = "DECLARE freshet_commit NO SCROLL CURSOR WITH HOLD FOR SELECT freshet.watch_commit();"
+	unwatchSQL = "CLOSE freshet_commit"
 	// settingsSQL reads what is gone after the commit. A cancelled wait for a replica shows only as a warning, which client_min_messages could hide.
 	settingsSQL = "SELECT pg_catalog.current_setting('synchronous_commit') AS " + durabilityColumn +
 		", pg_catalog.pg_current_xact_id_if_assigned() AS " + idColumn + ", pg_catalog.set_config('client_min_messages', 'warning', true)"
@@ -80,9 +83,12 @@ func (q query) text(first string, f form) string {
 		ask += ", freshet.try_ticket(" + q.arguments + ") AS " + ticketColumn
 	case tokenOnly:
 	}
-	text := first + ask + ";" + q.commitSQL
+	text := first + ask + ";" + q.commitSQL + "\n"
+	if f != tokenOnly {
+		text = first + watchSQL + ask + ";" + q.commitSQL + "\n;" + unwatchSQL
+	}
 	if f != ticketOnly {
-		text += "\n;SELECT freshet.token(" + q.arguments + ")"
+		text += ";SELECT freshet.token(" + q.arguments + ")"
 	}
 	switch {
 	case q.reopen && f == ticketOnly:
@@ -97,7 +103,7 @@ func (q query) text(first string, f form) string {
 func (q query) send(ctx context.Context) (commitReply, error) {
 	habit := habitOf(q.conn)
 	first := savepointSQL
-	for f := habit.form(); ; f++ {
+	for f := habit.form(); ; {
 		var reply commitReply
 		message, err := (&pgproto3.Query{String: q.text(first, f)}).Encode(nil)
 		if err != nil {
@@ -107,11 +113,16 @@ func (q query) send(ctx context.Context) (commitReply, error) {
 			reply.doubtRecord()
 			return reply, broken
 		}
+		// A query that was cancelled just after its COMMIT has left its cursor open.
+		if mend := retreatSQL + unwatchSQL + ";"; reply.stumbled() && reply.failedWith(duplicateCursor) && first != mend {
+			first = mend
+			continue
+		}
 		habit.learn(f, reply.ticket != "")
 		if !reply.stumbled() || f == tokenOnly {
 			return reply, nil
 		}
-		first = retreatSQL
+		first, f = retreatSQL, f+1
 	}
 }
 

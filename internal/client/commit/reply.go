@@ -63,9 +63,9 @@ func (r *commitReply) note(message pgproto3.BackendMessage) {
 			r.noteValue(r.columns[i], string(m.Values[i]))
 		}
 	case *pgproto3.NoticeResponse:
-		// The warning has no code of its own, and its text is in the server's language. Deferred
+		// The warning of a cancelled wait has no code of its own, and its text is in the server's language. Deferred
 		// triggers may warn too.
-		if m.SeverityUnlocalized != "WARNING" || m.File != "syncrep.c" {
+		if m.SeverityUnlocalized != "WARNING" || (m.File != "syncrep.c" && m.Code != weakCommit) {
 			return
 		} else if !r.committed {
 			r.warning = m.Message
@@ -73,7 +73,7 @@ func (r *commitReply) note(message pgproto3.BackendMessage) {
 		r.doubtRecord()
 	case *pgproto3.CommandComplete:
 		tag := string(m.CommandTag)
-		if r.step < stepCommit {
+		if isOfCursor := strings.HasSuffix(tag, " CURSOR"); r.step < stepCommit && !isOfCursor {
 			r.step++
 		} else if tag == "COMMIT" {
 			r.step, r.committed = stepToken, true
@@ -110,6 +110,11 @@ func (r *commitReply) stumbled() bool {
 
 // The SQLSTATEs with which freshet.token refuses a commit of too low a durability, and another shard's key.
 const notDurable, notOwned = "55000", "FR002"
+
+// weakCommit is the SQLSTATE of freshet.watch_commit's warning.
+const weakCommit = "FR0W0"
+
+const duplicateCursor = "42P03"
 
 // rolledBackClass starts the SQLSTATEs on which applications repeat a transaction. After the commit
 // they are about the token's statement, and errors.As must not find them.

@@ -52,6 +52,19 @@ BEGIN
 END
 $$;
 
+-- A deferred trigger runs after the ticket, and can undo what that has checked. So the Go client has COMMIT run this, in a held cursor, after all triggers.
+CREATE OR REPLACE FUNCTION freshet.watch_commit() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF current_setting('client_min_messages') = 'error' OR current_setting('synchronous_commit') <> 'on' THEN
+    SET LOCAL client_min_messages = warning;
+    IF current_setting('synchronous_commit') = ANY (freshet.too_weak(freshet.compiled())) THEN
+      RAISE WARNING 'it ran with synchronous_commit = %; set that to on', current_setting('synchronous_commit') USING ERRCODE = 'FR0W0';
+    END IF;
+  END IF;
+END
+$$;
+
 -- Repairs a reach that the caller may have lowered, and moves the note's done on.
 CREATE OR REPLACE FUNCTION freshet.tend_note() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
