@@ -71,11 +71,17 @@ func lastStamp(commits []origin.Commit, through wal.LSN) origin.Stamp {
 func (s *Shard) noteLandmarks(feed *protocol.Feed) {
 	s.landmark, s.lastCommit = s.landmark.Later(feed.Landmark), s.lastCommit.Later(feed.Last)
 	s.gatherLandmark()
-	if len(feed.Commits) > 0 {
+	// A piece that only repeats the node's last commit leaves the later stamps, since the other stream goes on from one of them.
+	if n := len(feed.Commits); n > 0 && !s.lastApplied(&feed.Commits[n-1]) {
 		s.stamps = s.stamps[:0]
 		s.addStamp(lastStamp(feed.Commits, feed.To))
 	}
 	s.addStamp(feed.Last.Stamp)
+}
+
+// lastApplied reports whether a commit is the last that had changes for this node.
+func (s *Shard) lastApplied(commit *origin.Commit) bool {
+	return len(s.stamps) > 0 && s.stamps[0] == commit.Stamp
 }
 
 // mostStamps is more than the pieces that come in one round trip.
