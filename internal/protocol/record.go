@@ -107,7 +107,7 @@ func (r Record) Allows(history wal.History) bool {
 }
 
 // Discards reports whether a history has lost to another server's.
-func (r Record) Discards(history wal.History) bool {
+func (r *Record) Discards(history wal.History) bool {
 	lost := func(p Primary) bool { return p.History.Equal(history) && p.Server != r.Server }
 	return !history.Equal(r.History) && slices.ContainsFunc(r.PassedOver, lost)
 }

@@ -124,9 +124,7 @@ func (m *Map) Held(id NodeID) (set keyspace.SlotSet) {
 	i, ok := m.Index(id)
 	for first := keyspace.Slot(0); ok && first < keyspace.Slots; first += GroupSlots {
 		if slices.Contains(m.now.holders[first/GroupSlots], i) || slices.Contains(m.target.holders[first/GroupSlots], i) {
-			for offset := range keyspace.Slot(GroupSlots) {
-				set.Add(first + offset)
-			}
+			set[first/64] |= (1<<GroupSlots - 1) << (first % 64) // A group lies within one word.
 		}
 	}
 	return set

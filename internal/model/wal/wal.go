@@ -87,6 +87,8 @@ func (h History) Contains(p Position) bool {
 func (h History) Shared(other History) LSN {
 	if h.System != other.System {
 		return 0
+	} else if h.Equal(other) {
+		return Never // by far the commonest case
 	}
 	var shared LSN
 	for i := range min(len(h.Forks), len(other.Forks)) + 1 {
