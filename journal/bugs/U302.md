@@ -26,3 +26,6 @@ A failover was weighed again. A replica that lagged can follow a restored copy p
 ## Test
 `TestACrashAndARestartThatNoNodeSawLoseNothingWithNoWriteBetween` and `TestARestartThatNoNodeSawLosesNothingWithoutTheInterlock` were expected to fail, and pass.
 `TestARestartThatNoNodeSawLosesNothingForATokenWithNoRecord` is expected to fail.
+
+`TestARunThatNoNodeReachedLosesNothing` is expected to fail too. With no interlock, a primary is promoted out of reach, takes writes, and is replaced before any probe has reached it. That gives a needless alarm in 56 of 60 seeds,
+both at 6cb7b01c and with tickets and the cheaper probes. Seed 137 of `TestRandomFaultsWithShortMemory` drew that history. The judge files it under `NoDoubt`, since only cuts of single nodes count as nodes being away.

@@ -13,5 +13,9 @@ The node knew no stamp for where the piece began. With nothing to compare, it as
 ## What was tried
 No change. To take the piece unchecked could join two logs. To send the stamps of other slots' commits with each piece would cost more than the repeat.
 
+A second cause was ours, and is fixed. When the keepers' pieces took turns, one that only repeated the node's last commit made it forget the stamp at which the other stream stood.
+In seeds 61 to 180 of that test, nodes asked again at a joint 69 times before the fix and 5 times after. One seed failed before, and none after. The 5 were not traced.
+
 ## Test
+`TestStreamsThatTakeTurns` fails without that fix.
 `TestAChangeOfStreamsAsksForNoPieceAgain` allows it in one of eight seeds. None of seeds 1 to 60 shows it today.
