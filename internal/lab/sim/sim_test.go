@@ -138,6 +138,7 @@ func keepsPromisesWithin(t *testing.T, budget check.Alarms, s Scenario, seeds ui
 	for _, f := range failures {
 		if i := slices.IndexFunc(open, f.is); i >= 0 {
 			t.Run(fmt.Sprint(f.seed), func(t *testing.T) { knownbug.Expect(t, open[i].id, f.Violation) })
+			total.Needless[check.NoDoubt] -= f.Needless[check.NoDoubt] // Those are the expected failure itself.
 			continue
 		}
 		t.Errorf("%v\nreplay: go test ./internal/lab/sim -run '^%s$' -seed %d%s", f.Violation, t.Name(), f.seed, s.replayFlags())
