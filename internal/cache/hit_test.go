@@ -26,8 +26,10 @@ import (
 )
 
 // provenCache has a bucket for each of its shards, and a proof for all that it stores.
-func provenCache(shards int) *Cache {
-	c := New(Options{Memory: memory.NewSeeded(1<<20, 1)})
+func provenCache(shards int) *Cache { return provenCacheOf(1<<20, shards) }
+
+func provenCacheOf(bytes int64, shards int) *Cache {
+	c := New(Options{Memory: memory.NewSeeded(bytes, 1)})
 	c.Configure(1, Config{Map: placement.New(nil), Spec: config.Spec{Shards: make([]config.Shard, shards)}})
 	c.knowledge.Change(func(l *fresh.Layout) {
 		for id := range keyspace.Shard(shards) {
@@ -136,7 +138,7 @@ func TestATallyCountsEachShardsHits(t *testing.T) {
 }
 
 func TestAHitWithoutALockIsNeverHalfWritten(t *testing.T) {
-	c := provenCache(1)
+	c := provenCacheOf(256<<10, 1) // So small a memory is on the heap, where the race detector sees it.
 	c.holdOnly("t:1")
 	rows := []string{strings.Repeat("a", 2000), strings.Repeat("b", 2000)}
 	c.put("t:1", rows[0], 0)

@@ -29,6 +29,8 @@ type Hits struct {
 	shard   *shard
 	shardID keyspace.Shard
 	scratch board.Scratch
+	// copied is used only under the race detector.
+	copied []byte //nolint:unused
 	// A shard's tally is at its number modulo the length.
 	tallies [8]tally
 }
@@ -47,7 +49,7 @@ func (c *Cache) Glimpse(h *Hits) bool {
 	if !c.memory.GlimpseNext(h.Batch, h.Read.Key, &h.entry) || len(h.Read.Token) > fresh.LongToken {
 		return false
 	}
-	h.Pass.Scratch = &h.scratch
+	h.entry.Row, h.Pass.Scratch = h.unseen(h.entry.Row), &h.scratch
 	id, passed := c.knowledge.Hit(h.entry.Slot, &h.entry.Meta, &h.Read, &h.Pass)
 	h.shard, h.shardID = c.shard(id), id
 	return passed && h.shard != nil && (h.Pass.Status == Found || h.Pass.Status == Absent)
