@@ -30,8 +30,12 @@ func (s *Server) leavesToOthers(slot keyspace.Slot) bool {
 // Under `copies: auto` a node may give up slots at any time, and a client that is not in cluster mode must go on working.
 // Some of a cluster client's connections cannot be told from its. They lose little, since a slot's master holds it under any number of copies.
 func (s *connection) forwardsUnheld(slot keyspace.Slot) bool {
+	return s.forwardsAll() && s.server.leavesToOthers(slot)
+}
+
+func (s *connection) forwardsAll() bool {
 	options := &s.server.options
-	return !s.inClusterMode && options.Forward != nil && options.ForwardsAll != nil && options.ForwardsAll() && s.server.leavesToOthers(slot)
+	return !s.inClusterMode && options.Forward != nil && options.ForwardsAll != nil && options.ForwardsAll()
 }
 
 func (s *connection) okInClusterMode(args [][]byte) {

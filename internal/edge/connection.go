@@ -322,9 +322,12 @@ func (s *connection) await(w *waiter, wait time.Duration, lot read.Lot) {
 	if s.frames == nil {
 		w.attempt = attempt{fingerprintOf(read.Key, read.Token, read.Mode), s.now}
 		wait, refusal = s.refused.limit(w.attempt)
+		if s.forwardsAll() {
+			w.request = keyRead{string(read.Key), string(read.Token), read.Mode}
+		}
 	}
 	switch {
-	case !s.enlist(w, len(read.Key)+len(read.Token)):
+	case !s.enlist(w, len(read.Key)+len(read.Token)+len(w.request.key)+len(w.request.token)):
 	case refusal != nil:
 		w.Answer(*refusal)
 	default:

@@ -46,9 +46,17 @@ type waiter struct {
 	offset  int
 	slot    keyspace.Slot
 	attempt attempt
+	// request is kept if the read would be forwarded, should the node give up its slot meanwhile.
+	request keyRead
 
 	// For the Go client.
 	asked asked
+}
+
+// keyRead is a read of one key.
+type keyRead struct {
+	key, token string
+	mode       cache.Mode
 }
 
 // enlist makes the connection expect an answer for w. If a limit forbids that, it gives the answer

@@ -178,6 +178,16 @@ func (s *connection) addForward(remote *forwarding, w *waiter, key []byte) {
 	}
 }
 
+// forwardLate forwards a read whose slot the node gave up while it waited. The read keeps its place in its reply.
+func (s *connection) forwardLate(w *waiter) {
+	asked := w.request
+	s.dismiss(w)
+	*w = waiter{reply: w.reply, offset: w.offset, slot: w.slot}
+	remote := forwarding{mode: asked.mode, token: asked.token}
+	s.addForward(&remote, w, []byte(asked.key))
+	s.forward(remote)
+}
+
 func (s *connection) forward(remote forwarding) {
 	if len(remote.keys) == 0 {
 		return

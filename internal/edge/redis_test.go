@@ -271,3 +271,24 @@ func TestTheLayoutCoversEverySlotWithItsHolders(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadWhoseSlotIsGivenUpWhileItWaitsIsForwarded(t *testing.T) {
+	forward := func(_ context.Context, keys []string, sessionToken string, mode cache.Mode, _ read.Behalf, _ func(int, int) bool) []cache.Answer {
+		return []cache.Answer{{Row: fmt.Append(nil, keys, sessionToken, mode == cache.Strict), Token: []byte("next")}}
+	}
+	onBothLinks(t, Options{Forward: forward, ForwardsAll: func() bool { return true }}, func(t *testing.T, h *harness) {
+		c := h.dial()
+		key, moved := h.keyServedElsewhere("miss:")
+		check := func(command, want string) {
+			t.Helper()
+			c.send(command, "GET hit:1")
+			receive(t, h.awaited).Answer(cache.Answer{Status: cache.Elsewhere})
+			c.expect(want, "hit:1")
+		}
+		check("GET "+key, "["+key+"]false")
+		check("FCALL_RO get_strict 1 "+key+" token", "[["+key+"]tokentrue next]")
+		h.eventually("no read waits", func(s Stats) bool { return s.Waiting == 0 })
+		c.check("READONLY", "+OK")
+		check("GET "+key, moved)
+	})
+}

@@ -135,7 +135,11 @@ func (s *connection) enqueue(r *reply) {
 // sendReplies outputs the replies that no longer wait, for answers or behind another.
 func (s *connection) sendReplies(answered []*waiter) {
 	for _, w := range answered {
-		w.reply.missing--
+		if w.answer.Status == cache.Elsewhere && w.request.key != "" {
+			s.forwardLate(w)
+		} else {
+			w.reply.missing--
+		}
 	}
 	q := &s.queue
 	for len(q.replies) > 0 && q.replies[0].missing == 0 {
