@@ -35,6 +35,8 @@ type exiles struct {
 	// When newer is full it takes the place of older.
 	newer, older map[hash]exile
 	newerBytes   int64
+	// era counts the calls of ForgetReturns.
+	era uint16
 	// returns counts those since TakeReturns. For the first of them, absences has how long the key had gone unread.
 	returns  int
 	absences []tick
@@ -43,6 +45,7 @@ type exiles struct {
 type exile struct {
 	size     int32
 	slot     keyspace.Slot
+	era      uint16
 	lastUsed tick
 }
 
@@ -59,7 +62,7 @@ func (p *partition) noteEvicted(at offset) {
 	if u := r.usage(); u.wanted() {
 		h := p.hasher.hash(r.key())
 		p.misses.change(h, func(n note) note { return n | evictedBit })
-		p.policy.exiles.add(h, exile{int32(r.size()), r.slot(), u.lastUsed()})
+		p.policy.exiles.add(h, exile{size: int32(r.size()), slot: r.slot(), lastUsed: u.lastUsed()})
 	}
 }
 
@@ -73,6 +76,7 @@ func (e *exiles) add(h hash, x exile) {
 		clear(e.older)
 		e.newer, e.older, e.newerBytes = e.older, e.newer, 0
 	}
+	x.era = e.era
 	e.newer[h] = x
 	e.newerBytes += e.standsFor(x)
 }
@@ -103,9 +107,11 @@ func (e *exiles) missed(h hash, now tick) {
 		if !found {
 			continue
 		}
-		e.returns++
-		if len(e.absences) < mostAbsences {
-			e.absences = append(e.absences, now-x.lastUsed)
+		if x.era == e.era {
+			e.returns++
+			if len(e.absences) < mostAbsences {
+				e.absences = append(e.absences, now-x.lastUsed)
+			}
 		}
 		x.lastUsed = now
 		half[h] = x
@@ -139,6 +145,15 @@ func (s *Memory) TakeReturns() Returns {
 	}
 	e.returns, e.absences = 0, e.absences[:0]
 	return returns
+}
+
+// ForgetReturns discards those so far. From now on, only a row that has been evicted since this call can make a return.
+func (s *Memory) ForgetReturns() {
+	e := &s.policy.exiles
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.returns, e.absences = 0, e.absences[:0]
+	e.era++
 }
 
 // Need is the memory that some rows take, where 1 is as much as the store is sure to keep.

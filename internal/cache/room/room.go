@@ -63,8 +63,13 @@ func (g *Gauge) Review(now clock.Instant, m *placement.Map, counts Counts) place
 	looked := now.Sub(g.lookedAt)
 	switch {
 	case m.Version != g.version || m.Plan.Now != m.Plan.Target:
-		// What was seen under another placement says little of this one.
-		g.Memory.TakeReturns()
+		// What was seen under another placement says little of this one. A fall that comes too early only shortens
+		// a cold start, unless it takes the second copy. So that needs rows which were evicted under two.
+		if m.Copies() > int(placement.Pair) {
+			g.Memory.TakeReturns()
+		} else {
+			g.Memory.ForgetReturns()
+		}
 		if g.copies != 0 && m.Plan.Now != g.copies {
 			g.rose = m.Plan.Now > g.copies
 			if !g.rose {
@@ -92,8 +97,9 @@ func (g *Gauge) judge(now clock.Instant, m *placement.Map, counts Counts) placem
 	if oneIn(shortAt) {
 		// New rows also leave early from a memory that is full of idle ones. There the rows that are being read do fit.
 		if need := g.Memory.Need(&held, returns.Within).Read; need > 1 {
-			desperate := uint64(returns.Reads)*desperateAt >= counts.Reads+counts.Copied*desperateAt
-			return g.fall(now, m, shareOf(&held)/need, desperate)
+			// The returns are an estimate, whose error alone can exceed one read in desperateAt. The other counts are exact.
+			atOrigin := min(max(uint64(returns.Reads), counts.Copied)-counts.Copied, counts.Unserved)
+			return g.fall(now, m, shareOf(&held)/need, atOrigin*desperateAt >= counts.Reads)
 		}
 	}
 	patience := min(firstPatience<<(2*min(g.undone, 8)), mostPatience)

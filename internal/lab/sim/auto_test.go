@@ -163,7 +163,7 @@ func TestAutoComesDownToTheCopiesThatFitAndStaysThere(t *testing.T) {
 	for _, c := range []struct {
 		keys        int
 		least, most int
-	}{{room / 2, 8, 8}, {room * 3 / 2, 3, 4}, {room * 5 / 2, 2, 2}, {room * 5, 1, 1}} {
+	}{{room / 2, 8, 8}, {room * 3 / 2, 3, 4}, {room * 5 / 2, 2, 2}, {room * 5, 2, 2}, {room * 7, 1, 1}} {
 		play(t, withCopies(placement.Auto, c.keys, room), func(w *World) {
 			w.readEvenly(w.store.Keys, ms/2, 25*time.Second)
 			chosen := slices.Clone(w.membership.auto.chosen)
