@@ -32,6 +32,9 @@ const (
 	replyEntries = 1024
 	// A node that already has mostOfSample of sampleSize copies in a row is warm, and copies the rest while it serves.
 	sampleSize, mostOfSample = 2048, 7.0 / 8
+	// If replies take slowReply, the copying would take minutes, while the other nodes are overloaded with this one's reads.
+	// Then partOfSample will do. A read that misses asks those nodes, and so costs the origin nothing.
+	slowReply, partOfSample = 100 * time.Millisecond, 1.0 / 2
 )
 
 // Taken says what became of some copies.
@@ -74,16 +77,24 @@ type Warmer struct {
 // sample tells whether the node has most of what it is copying, as after a short absence.
 type sample struct {
 	// scans counts those begun since the node was last warm. Only the first is a fair sample: another begins with what that copied.
-	scans       int
-	copies, had int
-	suffices    bool
+	scans int
+	// Of the copies, the node had some, and some came in slow replies.
+	copies, had, slow int
+	suffices          bool
 }
 
-func (s *sample) count(copies, had int) {
+func (s *sample) count(copies, had int, slow bool) {
 	s.copies, s.had = s.copies+copies, s.had+had
+	if slow {
+		s.slow += copies
+	}
 	if s.copies >= sampleSize {
-		s.suffices = s.suffices || s.scans == 1 && float64(s.had) >= mostOfSample*float64(s.copies)
-		s.copies, s.had = 0, 0
+		enough := mostOfSample
+		if 2*s.slow > s.copies {
+			enough = partOfSample
+		}
+		s.suffices = s.suffices || (s.scans == 1 && float64(s.had) >= enough*float64(s.copies))
+		s.copies, s.had, s.slow = 0, 0, 0
 	}
 }
 
@@ -219,7 +230,7 @@ func (w *Warmer) Replied(now clock.Instant, from placement.NodeID, message proto
 			}
 		}
 		if t.behindAt == 0 { // A repeated reply has copies that the scan itself has brought.
-			w.sample.count(len(reply.Entries), taken.Had)
+			w.sample.count(len(reply.Entries), taken.Had, t.tries > 1 || now.Sub(t.asked) >= slowReply)
 		}
 		if t.cursor, t.tries = reply.Next, 0; !reply.Done {
 			w.ask(now, t)

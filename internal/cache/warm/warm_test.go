@@ -69,3 +69,15 @@ func TestWhatAnUnfinishedScanCopiedIsNoSignOfWarmth(t *testing.T) {
 		t.Error("it is warm with only the beginning of a scan")
 	}
 }
+
+func TestHalfOfItsCopiesWillDoWhenTheRestWouldTakeMinutes(t *testing.T) {
+	j := newJoiner()
+	j.now = j.now.Add(slowReply)
+	if j.sample(0.4); j.Done() {
+		t.Error("it is warm with less than half")
+	}
+	j.now = j.now.Add(slowReply)
+	if j.sample(0.6); !j.Done() {
+		t.Error("it leaves its reads to the others")
+	}
+}
