@@ -88,6 +88,7 @@ type Cache struct {
 	limbo     limbo
 	relay     relay
 	pressure  pressure
+	absence   absence
 	effort    follow.Effort
 	unknown   fresh.UnknownParts
 	warmer    *warm.Warmer
@@ -156,6 +157,7 @@ func (c *Cache) Configure(now clock.Instant, cfg Config) {
 	for _, s := range old[kept:] {
 		s.retire()
 	}
+	c.noteAbsence(now, cfg.Map, before, after.Slots)
 	c.warmer.Start(now, cfg.Map)
 }
 
@@ -196,6 +198,7 @@ func (c *Cache) Tick(now clock.Instant) (waiting bool) {
 			waiting = s.tick(now) || waiting
 		}
 	}
+	c.reviewAbsence(now)
 	c.warmer.Tick(now)
 	waiting = c.stepSweep() || waiting
 	c.siblings.Tick(now)

@@ -25,8 +25,10 @@ type shard struct {
 	waiters backlog
 	counts  counts
 	gate    atomic.Pointer[gate]
-	// traffic belongs to Tick.
-	traffic traffic
+	// lostEntries tells Tick to set lostAt. That and traffic belong to Tick.
+	lostEntries atomic.Bool
+	lostAt      clock.Instant
+	traffic     traffic
 
 	mu      sync.Mutex
 	feed    *follow.Shard
@@ -42,7 +44,13 @@ type counts struct {
 }
 
 func newShard(c *Cache, id keyspace.Shard) *shard {
-	s := &shard{cache: c, id: id, feed: follow.NewShard(id, &c.knowledge, c.memory, &c.effort, c.lose)}
+	s := &shard{cache: c, id: id}
+	s.feed = follow.NewShard(id, &c.knowledge, c.memory, &c.effort, func(loss Loss) {
+		if !loss.OnlyAbsences {
+			s.lostEntries.Store(true)
+		}
+		c.lose(loss)
+	})
 	s.waiting, s.fills = waiting{shard: s, queues: map[string]*queue{}}, fills{s}
 	s.keepers = follow.NewKeepers(s.feed, &s.waiting, c.send)
 	return s

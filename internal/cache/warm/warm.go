@@ -117,6 +117,13 @@ func (w *Warmer) Done() bool {
 	return w.placement != nil && (!w.pending || w.sample.suffices)
 }
 
+// HasEnough lets the node count as warm until its slots change. It copies the rest while it serves.
+func (w *Warmer) HasEnough() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.sample.suffices = true
+}
+
 // Cold reports whether a slot has yet to be copied.
 func (w *Warmer) Cold(slot keyspace.Slot) bool {
 	w.mu.Lock()

@@ -238,6 +238,10 @@ func TestANodeThatWasAwayIsWarmThoughItLacksTheRowsThatWereReadOnce(t *testing.T
 	const keys = 8000
 	play(t, withCopies(placement.All, keys, 40_000), func(w *World) {
 		w.pass(2 * time.Second)
+		// After a recent loss of entries, only a sample can tell the node that it is warm.
+		_, primary, _, _ := w.firstShard()
+		primary.Truncate(func(pgmodel.Receipt) {})
+		w.pass(time.Second)
 		w.readAll(cache.Bounded, onNode(w.nodes[0]))
 		away := w.nodes[7]
 		w.pauseNode(away, 2*time.Second)
@@ -256,4 +260,26 @@ func TestANodeThatWasAwayIsWarmThoughItLacksTheRowsThatWereReadOnce(t *testing.T
 		}
 		w.network.drops = nil
 	})
+}
+
+func TestANodeThatWasAwayNeedsNoCopyToBeWarmUnlessItDroppedItsEntries(t *testing.T) {
+	t.Parallel()
+	for _, dropped := range []bool{false, true} {
+		play(t, withCopies(placement.All, 400, 4000), func(w *World) {
+			w.pass(2 * time.Second)
+			w.readAll(cache.Bounded, onNode(w.nodes[0]))
+			away := w.nodes[7]
+			if _, primary, _, _ := w.firstShard(); dropped {
+				primary.Truncate(func(pgmodel.Receipt) {})
+			}
+			w.pauseNode(away, 2*time.Second)
+			w.deregister(away)
+			w.network.drops = func(_ *node, m protocol.Message) bool { return m.WarmReply != nil }
+			w.pass(3 * time.Second)
+			if entry := w.membership.find(away); entry == nil || (entry.State == placement.Active) == dropped {
+				t.Errorf("dropped is %t, and a second after its return it is %+v", dropped, entry)
+			}
+			w.network.drops = nil
+		})
+	}
 }
