@@ -98,6 +98,7 @@ test-simulator-race:
 # Shows that the simulator catches the absence of each rule.
 test-flaws:
 	$(SIMULATE) -tags freshet_flaws -run 'Without|Flaw' ./internal/lab/sim
+	$(GO) test -tags freshet_flaws -run Flaw ./internal/postgres/probe
 
 test-surroundings: postgres
 	+@$(call side-by-side,test-clients $(CLIENT_CHECKS) test-releases test-chart $(if $(RACE),test-simulator-race))

@@ -25,6 +25,8 @@ type Config struct {
 	Map *placement.Map
 	// Trial says that the keeper only probes, to find out whether it could stand in for the others.
 	Trial bool
+	// SharesAddress says that other shards have an address of this one. Its regular redials are then timed to be shared with theirs.
+	SharesAddress bool
 	// Superseded says that other keepers have a newer list of members, and may need none of this one's locks.
 	Superseded bool
 	// Outgoing says that the newer list only lacks some replicas. The record then still speaks for them, until this keeper's turn to restart.
@@ -46,7 +48,7 @@ type Config struct {
 }
 
 func (c *Config) forProber() prober.Config {
-	return prober.Config{Shard: c.Shard, Spec: c.Spec, Record: c.Record, FormerLists: c.FormerLists}
+	return prober.Config{Shard: c.Shard, Spec: c.Spec, Record: c.Record, FormerLists: c.FormerLists, SharesAddress: c.SharesAddress}
 }
 
 func (c *Config) forStream() stream.Config {

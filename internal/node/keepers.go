@@ -53,6 +53,7 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 			continue
 		}
 		cfg := keeper.Config{Shard: shard, Spec: spec, Rank: rank, Trial: trial, Nodes: len(view.Map.Nodes), Map: view.Map, Memory: &ks.memory}
+		cfg.SharesAddress = view.Spec.SharesAddress(shard)
 		cfg.Zones, cfg.Superseded = view.Map.KeeperZones(shard, n.id), ks.outdated
 		cfg.Record, cfg.FormerLists = view.Records[shard], view.FormerLists[shard]
 		cfg.Sole = n.config.Load().Etcd == nil

@@ -86,6 +86,8 @@ type ConnOptions struct {
 	Settings map[string]string
 	// Wrap, if set, replaces the socket, beneath any TLS.
 	Wrap func(net.Conn) (net.Conn, error)
+	// Observe, if set, may add hooks to the driver's configuration.
+	Observe func(*pgconn.Config)
 }
 
 // Connect opens a connection to the member. End it with Close.
@@ -111,6 +113,9 @@ func (t Target) Connect(ctx context.Context, session ConnOptions) (*pgconn.PgCon
 	}
 	if session.Wrap != nil {
 		WrapSockets(cfg, session.Wrap)
+	}
+	if session.Observe != nil {
+		session.Observe(cfg)
 	}
 	conn, err := LogIn(ctx, cfg, t.Config().URL, t.Logins)
 	if err != nil || session.Physical {

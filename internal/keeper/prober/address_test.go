@@ -17,10 +17,11 @@ type dialer struct {
 	Needs
 	spare bool
 	dials int
+	since clock.Instant
 }
 
-func (d *dialer) Redial(int, clock.Instant) { d.dials++ }
-func (d *dialer) Spare(clock.Instant) bool  { return d.spare }
+func (d *dialer) Redial(_ int, since clock.Instant) { d.dials, d.since = d.dials+1, since }
+func (d *dialer) Spare(clock.Instant) bool          { return d.spare }
 
 func TestASpareKeeperDialsALoneMemberLessOftenUntilItIsNeeded(t *testing.T) {
 	for name, need := range map[string]func(*Prober, *dialer, *clock.Instant){
@@ -43,6 +44,29 @@ func TestASpareKeeperDialsALoneMemberLessOftenUntilItIsNeeded(t *testing.T) {
 		pr.redial(now, d)
 		if before != 1 || d.dials != 2 {
 			t.Errorf("%d dials before %s, and %d after", before, name, d.dials)
+		}
+	}
+}
+
+func TestShardsThatShareAnAddressAskForTheSameDialsUnlessAReadWaits(t *testing.T) {
+	const start = clock.Instant(time.Hour)
+	for _, offset := range []time.Duration{time.Millisecond, loneRedial / 2} {
+		now, d := start.Add(offset), &dialer{}
+		spec := config.Shard{Members: []config.Member{{Name: "a", URL: "postgres://a/app"}}}
+		ledger := proof.NewLedger(spec)
+		pr := New(now, Config{Spec: spec, SharesAddress: true}, d, new(clock.Alarm), ledger)
+		ledger.Observe(0, now, now, origin.Sample{
+			History: wal.History{System: 7, Timeline: 1}, Primary: true, Catalog: &origin.Catalog{}, Ownership: &origin.Ownership{},
+		})
+		pr.redial(now, d)
+		now = start.Add(loneRedial + time.Millisecond)
+		if pr.redial(now, d); d.dials != 2 || d.since != start.Add(loneRedial) {
+			t.Errorf("dial %d may be from %v after the start", d.dials, d.since.Sub(start))
+		}
+		pr.Redialed(now, 0, d.since, 0, nil)
+		pr.WantDial(now)
+		if pr.redial(now, d); d.since != now {
+			t.Errorf("a read gets a dial from %v before it", now.Sub(d.since))
 		}
 	}
 }

@@ -28,10 +28,11 @@ type Effects interface {
 
 // Config is the part of a keeper's that the prober goes by.
 type Config struct {
-	Shard       keyspace.Shard
-	Spec        config.Shard
-	Record      protocol.Record
-	FormerLists [][]string
+	Shard         keyspace.Shard
+	Spec          config.Shard
+	Record        protocol.Record
+	FormerLists   [][]string
+	SharesAddress bool
 }
 
 // Needs is what the keeper's other parts want of the probes.

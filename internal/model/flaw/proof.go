@@ -31,6 +31,12 @@ const (
 	NamedLock  Flaw = "named-lock" // the lock of a newly named primary is relied on at once
 )
 
+// The flaws of the rules by which shards share a redial. The tests of package probe catch them.
+const (
+	AnyRoute  Flaw = "any-route"  // a redial speaks for other databases though a pooler may have routed it
+	EarlyDial Flaw = "early-dial" // a redial serves those who asked after it had left
+)
+
 // The flaws of the rules that spare a read some probes.
 const (
 	AnyReceiver Flaw = "any-receiver" // a replica's fill is served at once, whichever server it follows

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/refusal"
@@ -18,6 +19,8 @@ type Reached struct {
 	// Booted is the origin.Sample.Booted of the server that answered.
 	Booted  origin.ServerTime
 	Primary bool
+	// direct says that a connection to any other database at the address would have found the same: see direct.go.
+	direct bool
 	// working has the node's probe sessions that are at work there, if they were asked for.
 	working []origin.PID
 }
@@ -44,12 +47,14 @@ func redial(ctx context.Context, target postgres.Target, listsWorking bool) (Rea
 }
 
 func identify(ctx context.Context, target postgres.Target, options postgres.ConnOptions, listsWorking bool) (Reached, error) {
+	var offered choices
+	options.Observe = offered.observe
 	conn, err := target.Connect(ctx, options)
 	if err != nil {
 		return Reached{}, err
 	}
 	defer postgres.Close(conn)
-	sql := "SELECT " + sqltext.Booted + ", pg_is_in_recovery()"
+	sql := "SELECT " + sqltext.Booted + ", pg_is_in_recovery(), " + clientSQL
 	if listsWorking {
 		sql += fmt.Sprintf(workingSQL, sqltext.Literal(target.ApplicationName(postgres.Probe)))
 	}
@@ -58,8 +63,9 @@ func identify(ctx context.Context, target postgres.Target, options postgres.Conn
 		return Reached{}, err
 	}
 	r := reply{rows: rows}
-	row := r.row(2)
+	row := r.row(4)
 	reached := Reached{Booted: origin.ServerTime(r.number(row[0])), Primary: row[1] == "f"}
+	reached.direct = (offered.single() && isOwnSocket(conn.Conn(), row[2], row[3])) || flaw.On(flaw.AnyRoute)
 	for r.err == nil && len(r.rows) > 0 {
 		reached.working = append(reached.working, origin.PID(r.number(r.row(1)[0])))
 	}

@@ -55,7 +55,7 @@ func TestRedialsOfASlowServerTakeOneWALSenderAndDoNotPileUp(t *testing.T) {
 	}
 
 	failFirst, failSecond := begin(true), begin(false)
-	if _, own := redials.turn(request{target: target, since: clock.Now()}); own {
+	if _, own := redials.turn(newRequest(target, clock.Now())); own {
 		t.Fatal("a third dial may begin beside two that hang")
 	}
 	failSecond()

@@ -95,7 +95,9 @@ func (v *Vigil) inquire() {
 	v.mu.Unlock()
 	v.overdue()
 	asked := clock.Now()
-	reached, err := v.redials.serve(v.ctx, request{target: v.target, since: asked.Add(-witnessLead), witness: true})
+	witness := newRequest(v.target, asked.Add(-witnessLead))
+	witness.witness = true
+	reached, err := v.redials.serve(v.ctx, witness)
 	now := clock.Now()
 
 	v.mu.Lock()
