@@ -58,6 +58,7 @@ type node struct {
 	editions  editions
 	login     login
 	redials   probe.Redials
+	turns     probe.Turns
 	mesh      *peer.Mesh[protocol.Message]
 	cluster   *cluster.Cluster
 	edge      *edge.Server

@@ -41,6 +41,9 @@ func (r *runner) probeLoop(task *reactor.Task, member int, requests *requests) {
 	target.Loop = task
 	prober, failing := probe.New(target), false
 	defer prober.Close()
+	prober.Turn = func(ctx context.Context) (func(), error) {
+		return r.node.turns.Take(ctx, target.Config().Address(), r.rank())
+	}
 	notices := notices{watchedAt: clock.Now(), began: clock.Now()}
 	var claim probe.Claim
 	var audit audit

@@ -101,6 +101,12 @@ func (r *runner) reconfigure(view *cluster.View, cfg keeper.Config) {
 	})
 }
 
+func (r *runner) rank() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.told.Rank
+}
+
 func (r *runner) goTask(work func(*reactor.Task)) {
 	r.workers.Go(func() { r.node.loop.Run(work) })
 }

@@ -49,6 +49,8 @@ type Prober struct {
 
 	// Progress, if set, is called between the steps of a probe that has to connect, or to load the catalog.
 	Progress func(Backend)
+	// Turn, if set, is Turns.Take for each new session.
+	Turn func(context.Context) (end func(), err error)
 }
 
 // New returns a prober, which connects when it is first used.
@@ -119,6 +121,11 @@ func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample 
 		if err := p.refusals.Try(time.Now()); err != nil {
 			return sample, false, err
 		}
+		var endTurn func()
+		if endTurn, err = p.awaitTurn(ctx); err != nil {
+			return sample, false, err
+		}
+		defer endTurn()
 		p.progress()
 		if p.session, err = connect(ctx, p.target, p.lifetime); err != nil {
 			if _, unfit := errors.AsType[postgres.UnfitRelease](err); unfit || refusal.Lasting(err) {
@@ -131,6 +138,7 @@ func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample 
 			p.session.synchrony = p.last.synchrony
 		}
 		p.last = p.session
+		defer time.AfterFunc(longestTurn, endTurn).Stop()
 		p.progress()
 	}
 	conn := p.session.conn.Conn()
