@@ -233,3 +233,12 @@ func TestRandomFaultsWhileAddressesMove(t *testing.T) {
 	t.Parallel()
 	keepsPromises(t, movingAddresses, 200)
 }
+
+func TestRandomFaultsWhileSharedAddressesMove(t *testing.T) {
+	t.Parallel()
+	keepsPromisesWithin(t, budgetOf("TestRandomFaultsWhileAddressesMove"), Scenario{"shared addresses", func(l *virtual.Loop) Setup {
+		setup := movingAddresses.Setup(l)
+		setup.SharedAddress = true
+		return setup
+	}, movingAddresses.Play}, 100)
+}

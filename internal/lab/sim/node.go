@@ -165,7 +165,7 @@ func (p *process) follow() {
 func (p *process) keep(shard *pgmodel.Shard, view *placement.Map) *runner {
 	r, e := p.runner(shard.Number), p.believed[shard.Number]
 	cfg := keeper.Config{Shard: shard.Number, Spec: p.world.spec.Shards[shard.Number], Nodes: len(view.Nodes), Map: view, Zones: view.KeeperZones(shard.Number, p.node.id)}
-	cfg.SharesAddress = p.world.setup.Endpoint // A shared redial is dated earliest, and proofs of a lone address rest on that date.
+	cfg.SharesAddress = p.world.setup.SharedAddress
 	cfg.Rank, cfg.Record, cfg.FormerLists = slices.Index(view.Keepers(shard.Number), p.node.id), e.record, e.formerLists()
 	switch {
 	case r == nil && cfg.Rank < 0:

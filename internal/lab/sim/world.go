@@ -37,6 +37,8 @@ type Setup struct {
 	Zones, FirstZone int
 	// Endpoint has the tier know each shard by one address, which leads to its last primary.
 	Endpoint bool
+	// SharedAddress has keepers time and date their redials as if other shards had the same addresses.
+	SharedAddress bool
 	// Registered starts the nodes as Active, which spares a large cluster one change for each.
 	Registered bool
 	// StoreBytes is each node's memory.
