@@ -148,7 +148,7 @@ func FuzzNothingWeakensAToken(f *testing.F) {
 			if !slices.ContainsFunc(compact, func(c token.Part) bool {
 				return !c.IsTicket() && c.Shard == part.Shard && c.Position.Timeline == part.Position.Timeline && c.Epoch >= part.Epoch &&
 					c.Incarnation == part.Incarnation && c.Exact == part.Exact &&
-					(c.Asks() >= part.Asks() || c.Place().LSN >= part.Place().LSN) && (len(c.Key) == 0 || bytes.Equal(c.Key, part.Key))
+					token.SpelledLSN(&c) >= token.SpelledLSN(&part) && (len(c.Key) == 0 || bytes.Equal(c.Key, part.Key))
 			}) {
 				t.Fatalf("%v lost %v", compact, part)
 			}

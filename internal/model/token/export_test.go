@@ -1,0 +1,4 @@
+package token
+
+// SpelledLSN orders the parts of one log, by their backing too.
+var SpelledLSN = (*Part).spelledLSN
