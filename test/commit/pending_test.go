@@ -1,6 +1,8 @@
 package commit_test
 
 import (
+	"fmt"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -41,4 +43,25 @@ func TestACommitIsNotAcknowledgedByAListOfStandbysThatItDidNotWaitFor(t *testing
 	if err := w.expect(t.Context(), freshet.ErrUnacknowledged); !w.visible() {
 		t.Errorf("not committed: %v", err)
 	}
+}
+
+// PostgreSQL then ends the wait with no warning.
+func TestACommitWhoseListOfStandbysIsEmptiedIsNotAcknowledged(t *testing.T) {
+	t.Parallel()
+	shard, _ := startShard(t, 1, config.AcksQuorum)
+	primary := shard.Primary()
+	pgtest.Exec(t, primary, "CREATE ROLE app LOGIN PASSWORD 'app'; GRANT ALL ON trips TO app")
+	links := []*link{
+		habitual(t, primary.DSN, false), habitual(t, primary.DSN, true), habitual(t, shardtest.StartPooler(t, primary, "app"), false), newLink(t, primary.DSN, false),
+	}
+	shard.Replicas()[0].Pause()
+	defer shard.Replicas()[0].Resume()
+	var commits sync.WaitGroup
+	for _, l := range links {
+		commits.Go(func() { l.expect(outcome{err: freshet.ErrUnacknowledged, trips: 1}, "") })
+	}
+	shardtest.AwaitSQL(t, primary, fmt.Sprintf("SELECT count(*) = %d FROM pg_stat_activity WHERE wait_event = 'SyncRep'", len(links)))
+	pgtest.Exec(t, primary, "ALTER SYSTEM SET synchronous_standby_names = ''")
+	pgtest.Exec(t, primary, "SELECT pg_reload_conf()")
+	commits.Wait()
 }

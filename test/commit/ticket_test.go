@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"strings"
@@ -249,5 +250,39 @@ func TestACommitClosesTheCursorThatAnotherLeft(t *testing.T) {
 func cancelWait(t *testing.T, primary *pgshard.Member, pid uint32) {
 	if primary.Await(t.Context(), "the commit", "SELECT wait_event IS NOT DISTINCT FROM 'SyncRep' FROM pg_stat_activity WHERE pid = $1", pid) == nil {
 		_ = primary.Exec(t.Context(), "SELECT pg_cancel_backend($1)", pid)
+	}
+}
+
+// A pooler gives each transaction any backend, with whatever the last one left there.
+func TestOneSessionsWritesShareAPoolerWhileTicketsAreSwitched(t *testing.T) {
+	t.Parallel()
+	shard, _ := startShard(t, 1, config.AcksQuorum)
+	primary := shard.Primary()
+	pgtest.Exec(t, primary, "CREATE ROLE app LOGIN PASSWORD 'app'; GRANT ALL ON trips TO app")
+	const writers, each = 12, 40
+	url, session, written := shardtest.StartPooler(t, primary, "app"), new(freshet.Session), make(chan struct{}, writers*each)
+	for range writers {
+		conn := newLink(t, url, false).conn
+		go func() {
+			for range each {
+				id := lastTrip.Add(1)
+				if err := session.Write(t.Context(), conn, func(tx *freshet.Tx) error {
+					tx.Changed(fmt.Sprint("trips:", id))
+					_, err := tx.Exec(t.Context(), insertTrip, id)
+					return err
+				}); err != nil {
+					t.Error(err)
+				}
+				written <- struct{}{}
+			}
+		}()
+	}
+	for i := range writers * each {
+		if <-written; i%each == 0 {
+			pgtest.Exec(t, primary, fmt.Sprintf("SELECT freshet.switch_tickets(%t)", i/each%2 == 0))
+		}
+	}
+	if rows := pgtest.Value[int](t, primary, "SELECT count(*) FROM trips"); rows != writers*each || len(session.Token()) > 2*token.TicketBytes {
+		t.Errorf("%d rows, and a token of %d bytes", rows, len(session.Token()))
 	}
 }

@@ -22,10 +22,10 @@ const (
 	firstCancelPause, longestCancelPause = 50 * time.Millisecond, time.Second
 )
 
-// exchange sends a query, and passes each message of the reply to note. It speaks
+// exchange sends so many queries at once, and passes each message of their replies to note. It speaks
 // the protocol itself, because pgx shows notices only to a handler that was set before the connection
 // was made. If it returns an error, conn is closed.
-func exchange(ctx context.Context, db *pgx.Conn, query []byte, note func(pgproto3.BackendMessage)) error {
+func exchange(ctx context.Context, db *pgx.Conn, query []byte, count int, note func(pgproto3.BackendMessage)) error {
 	conn := db.PgConn()
 	socket := conn.Conn()
 	write := func() {
@@ -48,7 +48,10 @@ func exchange(ctx context.Context, db *pgx.Conn, query []byte, note func(pgproto
 			_ = socket.Close()
 		}
 	})
-	err := receiveReply(func() (pgproto3.BackendMessage, error) { return conn.ReceiveMessage(context.Background()) }, note)
+	var err error
+	for ; count > 0 && err == nil; count-- {
+		err = receiveReply(func() (pgproto3.BackendMessage, error) { return conn.ReceiveMessage(context.Background()) }, note)
+	}
 	if !stop() {
 		<-interrupted
 		if !conn.IsClosed() {
@@ -81,10 +84,13 @@ func takesAtOnce(socket net.Conn, query []byte) bool {
 func receiveReply(receive func() (pgproto3.BackendMessage, error), note func(pgproto3.BackendMessage)) error {
 	for {
 		message, err := receive()
-		if _, last := message.(*pgproto3.ReadyForQuery); last || err != nil {
+		if err != nil {
 			return err
 		}
 		note(message)
+		if _, last := message.(*pgproto3.ReadyForQuery); last {
+			return nil
+		}
 	}
 }
 

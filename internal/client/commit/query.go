@@ -29,6 +29,9 @@ const (
 	// watchSQL has COMMIT warn if a deferred trigger has made it too weak. A held cursor is all that runs after those triggers.
 	watchSQL   = "DECLARE freshet_commit NO SCROLL CURSOR WITH HOLD FOR SELECT freshet.watch_commit();"
 	unwatchSQL = "CLOSE freshet_commit"
+	// standbysSQL runs before a commit with a ticket, and after it. To empty that list ends the commit's wait with no warning.
+	// A backend loads settings only between queries, so the second time it is a query of its own, which is sent with the first.
+	standbysSQL = "SHOW " + standbysColumn + ";"
 	// settingsSQL reads what is gone after the commit. A cancelled wait for a replica shows only as a warning, which client_min_messages could hide.
 	settingsSQL = "SELECT pg_catalog.current_setting('synchronous_commit') AS " + durabilityColumn +
 		", pg_catalog.pg_current_xact_id_if_assigned() AS " + idColumn + ", pg_catalog.set_config('client_min_messages', 'warning', true)"
@@ -85,7 +88,7 @@ func (q query) text(first string, f form) string {
 	}
 	text := first + ask + ";" + q.commitSQL + "\n"
 	if f != tokenOnly {
-		text = first + watchSQL + ask + ";" + q.commitSQL + "\n;" + unwatchSQL
+		text = first + watchSQL + standbysSQL + ask + ";" + q.commitSQL + "\n;" + unwatchSQL
 	}
 	if f != ticketOnly {
 		text += ";SELECT freshet.token(" + q.arguments + ")"
@@ -105,11 +108,15 @@ func (q query) send(ctx context.Context) (commitReply, error) {
 	first := savepointSQL
 	for f := habit.form(); ; {
 		var reply commitReply
-		message, err := (&pgproto3.Query{String: q.text(first, f)}).Encode(nil)
+		queries := []string{q.text(first, f), standbysSQL}
+		if f == tokenOnly {
+			queries = queries[:1]
+		}
+		messages, err := encode(queries)
 		if err != nil {
 			return commitReply{unsent: err}, nil
 		}
-		if broken := exchange(ctx, q.conn, message, reply.note); broken != nil {
+		if broken := exchange(ctx, q.conn, messages, len(queries), reply.note); broken != nil {
 			reply.doubtRecord()
 			return reply, broken
 		}
@@ -124,6 +131,15 @@ func (q query) send(ctx context.Context) (commitReply, error) {
 		}
 		first, f = retreatSQL, f+1
 	}
+}
+
+func encode(queries []string) (messages []byte, err error) {
+	for _, text := range queries {
+		if messages, err = (&pgproto3.Query{String: text}).Encode(messages); err != nil {
+			return nil, err
+		}
+	}
+	return messages, nil
 }
 
 // habit is what a connection has seen of tickets.

@@ -30,6 +30,7 @@ const (
 	tokenColumn      = "token"
 	durabilityColumn = "durability"
 	idColumn         = "id"
+	standbysColumn   = "synchronous_standby_names"
 )
 
 // commitReply is what the server said to a commit's query.
@@ -49,10 +50,21 @@ type commitReply struct {
 	warning   string
 	committed bool
 	token     string
+
+	// ended says that the commit's own query has. The primary listed synchronous standbys before it, and after it.
+	ended, listedBefore, listedAfter bool
 }
 
 func (r *commitReply) note(message pgproto3.BackendMessage) {
+	if r.ended {
+		if row, isRow := message.(*pgproto3.DataRow); isRow {
+			r.listedAfter = len(row.Values) == 1 && len(row.Values[0]) > 0
+		}
+		return
+	}
 	switch m := message.(type) {
+	case *pgproto3.ReadyForQuery:
+		r.ended = true
 	case *pgproto3.RowDescription:
 		r.columns = r.columns[:0]
 		for _, field := range m.Fields {
@@ -73,7 +85,7 @@ func (r *commitReply) note(message pgproto3.BackendMessage) {
 		r.doubtRecord()
 	case *pgproto3.CommandComplete:
 		tag := string(m.CommandTag)
-		if isOfCursor := strings.HasSuffix(tag, " CURSOR"); r.step < stepCommit && !isOfCursor {
+		if r.step == stepSavepoint || (r.step == stepTicket && strings.HasPrefix(tag, "SELECT")) {
 			r.step++
 		} else if tag == "COMMIT" {
 			r.step, r.committed = stepToken, true
@@ -90,6 +102,8 @@ func (r *commitReply) noteValue(column, value string) {
 		r.ticket = value
 	case r.step == stepTicket && column == durabilityColumn:
 		r.durability = value
+	case r.step == stepTicket && column == standbysColumn:
+		r.listedBefore = value != ""
 	case r.step == stepTicket && column == idColumn:
 		r.wrote = value != ""
 	case r.step == stepToken && column == tokenColumn:
@@ -123,6 +137,8 @@ const rolledBackClass = "40"
 // interruptedClass starts the SQLSTATEs of a cancelled statement, and of a server that is stopping.
 const interruptedClass = "57"
 
+var errUnlisted = errors.New("synchronous_standby_names was emptied meanwhile, or could not be read")
+
 func (r *commitReply) failedWith(codeOrClass string) bool {
 	return r.failure != nil && strings.HasPrefix(r.failure.Code, codeOrClass)
 }
@@ -144,6 +160,8 @@ func (r *commitReply) verdict(broken error) error {
 		return fmt.Errorf("%w: %w", ErrCommitUnknown, cause)
 	case !r.committed:
 		return fmt.Errorf("%w: %w", ErrNotCommitted, cmp.Or(cause, pgx.ErrTxCommitRollback))
+	case r.ticket != "" && r.listedBefore && !r.listedAfter:
+		return fmt.Errorf("%w: it may not have waited for a replica: %w", ErrUnacknowledged, cmp.Or(cause, errUnlisted))
 	case r.cover() != "":
 		return nil
 	case r.failedWith(notOwned):
