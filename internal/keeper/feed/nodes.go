@@ -61,7 +61,6 @@ type Node struct {
 	// These are as in its last poll.
 	backlogged, shares, congested bool
 	opinion                       protocol.Opinion
-	room                          linkRoom
 
 	// reportDue says that a report should go out even if it has nothing new.
 	reportDue bool

@@ -14,7 +14,7 @@ import (
 //
 //   - Nobody, if they had the row, and only their own feed is late. Otherwise that feed would fill the network with rows that every node has, and stay late.
 //   - The slot's homes alone, if one reader wanted it once, as with most fills of a warm cache.
-//   - Otherwise every holder, but for those whose link is congested.
+//   - Otherwise every holder, but for those whose link is congested. Of those, only the first home gets it.
 //
 // A holder that is left without the row gets a hint, which is the key alone. If it misses the key later it asks the homes,
 // and so the origin is still read once. See journal/where-a-fill-goes.md.
@@ -23,7 +23,7 @@ import (
 const fewestHinted = 2*placement.Homes + 1
 
 // narrow distributes a fill by those rules, and reports whether it could.
-func (gd *Guard) narrow(now clock.Instant, g *grant, slot keyspace.Slot, lot float64) bool {
+func (gd *Guard) narrow(now clock.Instant, g *grant, slot keyspace.Slot) bool {
 	d := g.demand
 	homes, ok := gd.homesOf(slot)
 	if !ok || d.weight == 0 {
@@ -34,7 +34,8 @@ func (gd *Guard) narrow(now clock.Instant, g *grant, slot keyspace.Slot, lot flo
 	once := d.first && len(d.askers) == 1 && !warming
 	forAll, forHomes := late || (!once && !d.held), !d.held
 	for _, n := range gd.nodes.All() {
-		isHome, keepsUp := n.ID() == homes[0] || (slices.Contains(homes[:], n.ID()) && !n.Congested()), n.HasRoom(lot)
+		keepsUp := !n.Congested() && !n.Backlogged()
+		isHome := n.ID() == homes[0] || (slices.Contains(homes[:], n.ID()) && !n.Congested())
 		switch {
 		case d.askedBy(n):
 			gd.sendResult(n, g)

@@ -57,7 +57,7 @@ func (s *skipped) sweep(now clock.Instant) {
 func (gd *Guard) distribute(now clock.Instant, g *grant) {
 	d := g.demand
 	slot, key := keyspace.SlotOf([]byte(d.key)), keyHash(xxhash.Sum64String(d.key))
-	if gd.narrow(now, g, slot, float64(key)/(1<<32)) {
+	if gd.narrow(now, g, slot) {
 		return
 	}
 	lacking, left := gd.mayLack(now, d, key), nodeSet(0)
