@@ -24,7 +24,7 @@ A copy answers no read: it is stored if it passes the fence, and the read is the
 | --- | --- |
 | A row that its asker holds, while only that node's feed is late | Nobody |
 | A row's first read, while permits are plentiful or in the background | Two homes |
-| Any other | Every holder whose link is not congested |
+| Any other | The first home, and every holder whose link is not congested |
 
 The second node that wants a hinted row has its home spread it to all. Otherwise each of twenty nodes would wait once for each row of the active set's tail, by arithmetic 3.5% of Tramline's reads for minutes.
 With under five copies every holder gets every fill, as before.
@@ -62,4 +62,4 @@ A quarter of the storing is the copy into new pages. Faulting those in ahead wou
 - A node has four notes for each KB of memory, in sets of four. A hint that is pushed out costs one origin read.
 - Both homes may be in one zone, whose loss then takes the rows that were read only once.
 - A new holder copies a slot from one other. It lacks what that one had evicted, which was 2% of the rows in a simulated cluster that was nearly full.
-- The rule for congested links has not run on a real network.
+- On congested links these rules at first kept a tier cold. [Full links](full-links.md) has the longer waits that mend that.
