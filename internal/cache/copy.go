@@ -37,7 +37,8 @@ func (s *fills) seekCopy(now clock.Instant, wq *queue, past memory.Past) bool {
 func (s *fills) copyWouldServe(now clock.Instant, wq *queue) bool {
 	bypassed := s.feed.View().Bypass || s.cache.knowledge.Layout().Bypasses(wq.waiters[0].Key)
 	// A congested link makes the feed late too, but a copy serves for as long as hits do.
-	late := s.keepers.Behind(now) && !(s.keepers.Queueing() > 0 && s.keepers.Fresh(now))
+	onlyCongested := s.keepers.Queueing() > 0 && s.keepers.Fresh(now)
+	late := s.keepers.Behind(now) && !onlyCongested
 	return !bypassed && !late && !s.feed.Tracks(wq.key)
 }
 
