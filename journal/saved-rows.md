@@ -21,10 +21,11 @@ The third and fourth rows decided it. They come from reading the code, and were 
 Let M be the file's landmark: a position, and the stamp (end and time) of the last commit or checkpoint at or before it.
 
 **A. Each saved row was true at M** (`follow/save.go`). The place is taken outside any lapse. A row is saved only if it was in memory then (by its generation), was tracked, and had been read at or below the position that the primary had vouched for.
-So it was true at the applied position, and no cached row changed between M and there. If the feed named a whole table in that stretch, rows read past M are left out. The scan needs no pause, since whatever changes meanwhile gets a later generation or position. A rewind, a gap or a drop during the scan discards the file.
+So it was true at the applied position, and no cached row changed between M and there. If the feed named a whole table in that stretch, or began within it and the keeper may have seen DDL there, rows read past M are left out. The scan needs no pause, since whatever changes meanwhile gets a later generation or position. A rewind, a gap or a drop during the scan discards the file.
 
 **B. Two logs with one landmark have the same commits up to it.** Lapses rest on that already. Here it also has to hold across runs of the primary, where a frozen node asks for a witness too. That node needs one because it goes on from its *applied position*, with tokens and fills of the old run. A file claims nothing past M, and nothing of runs.
 A stamp is in a WAL record that exists only if this log is a physical continuation of the one that wrote it. So the rows at M are the same, whatever servers have held that log since.
+The exception is a subscription's commit, which has the publisher's time. Its stamp counts only within the run under which the file was saved.
 
 **C. The keeper names every key that changed after M** (`keeper/feed/changed.go`), from its own log or a scout's, with the tables of which it may lack keys. It answers only once it has read M's stamp, in its stream or from the stream's own member.
 The node takes answers only from the stream that its position is joined to and trusts, under the same facts, and all pieces from one stream.
@@ -54,8 +55,26 @@ It cannot go backwards, and `LOST` is judged by the lineage, which the file neve
 
 ### What it does not cover
 - A spot check's drop is not in etcd. If all other nodes restart while one is down, that one may load rows from before the drop, until its own spot check finds them.
-- A transaction that straddles the publication can hide a write between M and the start of a node's feed. A restore to within that stretch would then go unseen. A lapse has the same limit.
+- A machine that is rolled back with its memory, and then writes records that end at the very same positions: a subscription's commit at M, or one that ends where the scout starts, if that is past M's stamp. A lapse has the same limits.
 - Rows that were changed without WAL, as by editing files.
+
+## The review
+An independent tester (a model) read A to E against the code, and staged histories on real servers, comparing every row, absence and list with PostgreSQL.
+
+**The verdict on B: a landmark needs no witness of its run, if its stamp has the primary's own time.** No history broke that. The first argument had two holes, each of which gave wrong rows on real servers, though only after a restore that repeated the old log closely.
+[A subscription's stamp](bugs/relayed-stamp.md) can be written twice, and in A, [a late node](bugs/saved-after-landmark.md) missed DDL after its landmark. Besides, [a drop could leave the file](bugs/saved-before-drop.md), and [a slow recovery](bugs/slow-recovery.md) cost it. All four are fixed.
+The code also did not check that all pieces of an answer came under the same facts, as C says. It now does. That was found by reading, and no test provokes it.
+
+| Staged, with no wrong row | What became of the file |
+| --- | --- |
+| Changed keys, upserts, `COPY`; a transaction that was open through 12 checkpoints, or prepared across the save and a restart; a table's data restored from a dump; a move to another tablespace; a copy from exactly the place; `columns` changed and changed back; other `copies` | The changed keys were left out. |
+| A spell unpublished, unlogged, under another replica identity, without the schema's privilege, or under `wal_level` `replica` or `minimal`; a swapped table; a collation; a partition attached, detached, reattached, or passing with a row; a rewritten `pg_class` | The table was left out. |
+| A copy that repeats the commits with one other key; `pg_rewind`; `pg_upgrade`; `pg_resetwal` after a crash; a template renamed into place | It was not used. |
+| Eleven truncations and garblings; another cluster's file; a rotated or removed secret | The sound blocks were loaded, or it was not used. |
+| `SIGKILL` in four saves and around four loads of 149,000 rows; a return with 16 MB of 512; a full or read-only tmpfs; a FIFO for each file | The last whole file stayed. The first read came within 1.3 s, and a stop took at most 3.6 s. |
+
+Only reasoned: a clock that is set decides only when a file expires, and a replaced or renumbered shard has another system id or other epochs.
+A directory that the node's user may not write to stops the start with an error. That is meant, since it is a mistake of the settings.
 
 ## The file
 Each shard has one, of blocks under AES-GCM, with a key from HKDF over a random salt and the node's secret. The block's number is the nonce, so blocks cannot be moved between places or files.

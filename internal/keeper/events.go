@@ -111,7 +111,7 @@ func (k *Keeper) ScoutEnded(now clock.Instant, id ScoutID) {
 }
 
 // Surveyed takes the outcome of a survey, which has no stamp if it failed.
-func (k *Keeper) Surveyed(now clock.Instant, id StreamID, found origin.Landmark) {
+func (k *Keeper) Surveyed(now clock.Instant, id StreamID, found origin.Surveyed) {
 	k.stream.Surveyed(now, id, found)
 }
 

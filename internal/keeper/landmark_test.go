@@ -26,7 +26,7 @@ func TestAKeeperJudgesANodesLandmark(t *testing.T) {
 		s.pass(time.Second)
 		s.samples[0].Held, s.samples[0].Replayed, s.samples[0].Snapshot.Next = 300, 300, 10
 		s.StreamProgress(s.now, s.streamID, []origin.Commit{{End: test.commit, XID: 5, Stamp: 9}}, 300)
-		s.Surveyed(s.now, s.streamID, origin.Landmark{Through: 100, Stamp: 1})
+		s.Surveyed(s.now, s.streamID, origin.Surveyed{Landmark: origin.Landmark{Through: 100, Stamp: 1}})
 		s.pass(time.Second)
 		ask := func() protocol.Finding {
 			gap := &protocol.Gap{From: 100, System: 7, Timeline: 1, Booted: 1, Landmark: landmark}
@@ -37,7 +37,7 @@ func TestAKeeperJudgesANodesLandmark(t *testing.T) {
 		if got := ask(); got != protocol.Pending {
 			t.Errorf("%s: the finding is %v before any survey", name, got)
 		}
-		s.Surveyed(s.now, s.streamID, origin.Landmark{Through: landmark.Through, Stamp: test.surveyed})
+		s.Surveyed(s.now, s.streamID, origin.Surveyed{Landmark: origin.Landmark{Through: landmark.Through, Stamp: test.surveyed}})
 		if got := ask(); got != test.want {
 			t.Errorf("%s: the finding is %v, want %v", name, got, test.want)
 		}

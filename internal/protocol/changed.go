@@ -11,6 +11,8 @@ type Place struct {
 	System   wal.SystemID
 	Timeline wal.Timeline
 	Landmark origin.Landmark
+	// Booted names the primary's run at the time of the save, or is zero.
+	Booted origin.ServerTime
 	// ScoutFrom is the origin.Restart.From of a scout that reaches back to the landmark.
 	ScoutFrom wal.LSN
 	// WritersEnded is as in a Poll that has these Facts. It is zero unless it lies at or before the landmark.

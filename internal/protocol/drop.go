@@ -57,6 +57,17 @@ func (ds Drops) Of(table string) Drop {
 	return Drop{Table: table}
 }
 
+// Within returns the earlier of each table's drops.
+func (ds Drops) Within(others Drops) (earlier Drops) {
+	for _, d := range ds {
+		if other := others.Of(d.Table); d.After(other) {
+			d = other
+		}
+		earlier = append(earlier, d)
+	}
+	return earlier
+}
+
 // Merge returns the later of each table's drops, and those of others that were news.
 func (ds Drops) Merge(others Drops) (merged, news Drops) {
 	for _, other := range others {

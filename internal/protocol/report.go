@@ -87,6 +87,8 @@ type FactsState struct {
 	Doubts []origin.Doubt
 	// WritersEnded, unless zero, is past the commits of all who wrote to a table before it was published as it is in Version.
 	WritersEnded wal.LSN
+	// NamedFrom, unless zero, is past every change to a cached row, such as DDL, that may be no commit of the keeper's log.
+	NamedFrom wal.LSN `codec:"ignorable"`
 }
 
 // FeedState is what the keeper can feed, and the next piece of it.

@@ -58,4 +58,6 @@ const (
 	OtherLog
 	// Unproved says that the keeper cannot tell.
 	Unproved
+	// Repeatable says that the log has the stamp, but that another run's could too. Only a Changed has it.
+	Repeatable
 )

@@ -46,6 +46,8 @@ type saver struct {
 	shardOf func(key string) *shard
 	// open, if set, is a connection on which a save finds someWrites uncommitted.
 	open *pgconn.PgConn
+	// marking begins each of the last transactions before a save.
+	marking string
 }
 
 func deploySavers(t *testing.T, l layout) *saver {
@@ -116,7 +118,7 @@ func (c *saver) saveAndStop(n *node) {
 		for range 3 {
 			for _, s := range c.shards {
 				// The id is of a bucket that the shard owns.
-				s.exec(fmt.Sprintf("INSERT INTO trips (id, driver) VALUES (%d, -1); DELETE FROM trips WHERE id = %[1]d", markerTrip+s.number))
+				s.exec(c.marking + fmt.Sprintf("INSERT INTO trips (id, driver) VALUES (%d, -1); DELETE FROM trips WHERE id = %[1]d", markerTrip+s.number))
 			}
 			c.awaitNextPoll(n)
 		}

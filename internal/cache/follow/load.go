@@ -62,6 +62,8 @@ type loading struct {
 type streamName struct {
 	keeper placement.NodeID
 	began  clock.Instant
+	// facts decide which tables' keys the stream names.
+	facts protocol.FactsVersion
 }
 
 // Tally counts what became of saved rows.
@@ -96,6 +98,9 @@ func (s *Shard) reviewLoad(now clock.Instant) *loading {
 	}
 	if careless := flaw.On(flaw.SavedBreak) && l.caughtUp != 0; l.course != s.course() && !careless {
 		l.startOver(s.course())
+	}
+	if s.next.Applied == 0 {
+		l.tookAt = now // There is no feed yet, as while PostgreSQL recovers from the same power cut.
 	}
 	// A primary that has answered since the file was read has flushed all of its own log that a node can have applied.
 	if s.incarnation.Seen > l.openedAt && s.incarnation.Held < l.saved.Place.Landmark.Through {
@@ -145,13 +150,16 @@ func (ks *Keepers) takeChanged(now clock.Instant, k *Link, answer *protocol.Chan
 	if l == nil || l.abandoned != "" || l.caughtUp != 0 || answer.Number != l.question.Number {
 		return
 	}
-	place, from := l.saved.Place.Landmark.Through, streamName{k.ID, k.stream.began}
+	place, from := l.saved.Place.Landmark.Through, streamName{k.ID, k.stream.began, s.Facts.Version()}
 	switch {
 	case !ks.trusts(k) || !k.stream.joined:
 		l.askAfter(l.question.After) // Only the stream that the node's position is checked against speaks for the node's log.
 		return
 	case answer.Finding == protocol.OtherLog:
 		l.abandon(anotherLog)
+		return
+	case answer.Finding == protocol.Repeatable:
+		l.abandon("the last commit before it was a subscription's, so the primary's restart since then could be a restore")
 		return
 	case answer.Finding != protocol.SameLog:
 		if l.unprovedAt = cmp.Or(l.unprovedAt, now); now.Sub(l.unprovedAt) >= unprovedPatience {

@@ -112,6 +112,7 @@ func (ks *Keepers) takeFeed(now clock.Instant, k *Link, report *protocol.Report)
 	wasBehind := ks.Behind(now)
 	ks.beforeFeed(now, feed)
 	ks.shard.apply(now, feed)
+	ks.shard.namedFrom = report.NamedFrom
 	joined := k.stream.joined && feed.To == ks.shard.next.Applied
 	if joined {
 		ks.shard.noteLandmarks(feed)

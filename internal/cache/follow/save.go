@@ -40,9 +40,11 @@ type Saving struct {
 	Saved
 	// Only entries of a generation before this one were in memory when the place was taken.
 	before memory.Generation
-	layout *fresh.Layout
-	view   *fresh.View
-	course course
+	// unwatched says that cached rows may have changed between the landmark and the start of the node's feed.
+	unwatched bool
+	layout    *fresh.Layout
+	view      *fresh.View
+	course    course
 }
 
 // course is equal at two times if the feed has run on between them, over the same slots, with no gap and no rewind.
@@ -67,7 +69,8 @@ func (ks *Keepers) BeginSave(before memory.Generation) (_ *Saving, whyNot string
 	case mark.Stamp == 0 || s.restart.From == 0 || mark.Through < s.restart.After:
 		return nil, "the node has no landmark in the shard's log yet"
 	}
-	place := protocol.Place{System: v.History.System, Timeline: v.History.Timeline, Landmark: mark, ScoutFrom: s.restart.From, Facts: s.Facts.Version()}
+	place := protocol.Place{System: v.History.System, Timeline: v.History.Timeline, Landmark: mark,
+		Booted: s.incarnation.Booted, ScoutFrom: s.restart.From, Facts: s.Facts.Version()}
 	if v.History.Contains(s.writersEnded) && s.writersEnded.LSN <= mark.Through {
 		place.WritersEnded = s.writersEnded.LSN
 	}
@@ -75,13 +78,14 @@ func (ks *Keepers) BeginSave(before memory.Generation) (_ *Saving, whyNot string
 	for _, table := range v.Catalog.Tables {
 		saved.Tables = append(saved.Tables, SavedTable{table.Name, v.Catalog.FingerprintOf(table.Name)})
 	}
-	return &Saving{Saved: saved, before: before, layout: s.knowledge.Layout(), view: v, course: s.course()}, ""
+	unwatched := v.Floor > mark.Through && (s.namedFrom == 0 || s.namedFrom > mark.Through)
+	return &Saving{Saved: saved, before: before, unwatched: unwatched, layout: s.knowledge.Layout(), view: v, course: s.course()}, ""
 }
 
 // Pick reports whether an entry, which the present view keeps, was true at the place, and if so under which epoch.
 //
 // It was tracked when the place was taken, and had been read by then, so it was true at the applied position.
-// No cached row changed between the landmark and there, unless the feed named a whole table in between.
+// No cached row changed between the landmark and there, unless the feed named a whole table in between, or began too late to.
 func (sv *Saving) Pick(present *fresh.View, key []byte, meta *memory.Meta) (_ keyspace.Epoch, picked bool) {
 	route, mark := sv.layout.Route(meta.Bucket), sv.Place.Landmark.Through
 	if route == nil || route.Shard != present.Shard {
@@ -90,7 +94,8 @@ func (sv *Saving) Pick(present *fresh.View, key []byte, meta *memory.Meta) (_ ke
 	tracked := (sv.view.Tracks(key, meta) && present.Tracks(key, meta)) || flaw.On(flaw.SavedUntracked)
 	inTime := (meta.Generation < sv.before && meta.Upper <= sv.Through) || flaw.On(flaw.SavedLate)
 	t := sv.view.Table(key)
-	mayDifferAtLandmark := meta.Upper > mark && t != nil && max(t.Entries.Floor, t.Absences.Floor) > mark
+	namedSince := t != nil && max(t.Entries.Floor, t.Absences.Floor) > mark
+	mayDifferAtLandmark := meta.Upper > mark && (namedSince || sv.unwatched)
 	return route.Epoch, tracked && inTime && !mayDifferAtLandmark
 }
 

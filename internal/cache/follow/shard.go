@@ -63,6 +63,8 @@ type Shard struct {
 	restart origin.Restart
 	// writersEnded is kept for new keepers: see protocol.Poll.
 	writersEnded wal.Position
+	// namedFrom came with the last feed: see protocol.FactsState.
+	namedFrom wal.LSN
 	// durable remembers when positions were first known to be durable, until they are settled.
 	durable []sighting
 	// shown is how far the primary shows every commit.

@@ -54,12 +54,14 @@ func Open(from io.Reader, owner Owner, shard keyspace.Shard, wall time.Time) (*L
 // Times says when the file's place was taken, and when the file expires.
 func (l *Load) Times() (written, expires time.Time) { return l.header.Written, l.header.Expires }
 
-// Drops returns those that the file's rows came after.
+// Drops returns those that the file's rows came after. It must follow Begin.
 func (l *Load) Drops() protocol.Drops { return l.header.Saved.Drops }
 
 // Begin has a cache start to catch up. Steps must follow until the load has ended, or else Abandon.
-func (l *Load) Begin(now clock.Instant, c *cache.Cache) {
-	l.cache = c
+//
+// Of the file's drops, only those count that the node knew of when it started. Any other may have been forgotten, and its count used again.
+func (l *Load) Begin(now clock.Instant, c *cache.Cache, dropsAtStart protocol.Drops) {
+	l.cache, l.header.Saved.Drops = c, l.header.Saved.Drops.Within(dropsAtStart)
 	c.BeginLoad(now, l.header.Shard, &l.header.Saved)
 }
 

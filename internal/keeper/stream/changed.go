@@ -10,11 +10,15 @@ import (
 	"github.com/freshet/freshet/internal/protocol"
 )
 
-// FindPlace says whether the stream's log has the place of some saved rows. The landmark alone decides: the primary
-// may have restarted any number of times since. See journal/saved-rows.md.
+// FindPlace says whether the stream's log has the place of some saved rows. A stamp with the primary's own time decides
+// alone, however often that has restarted since. A relayed one counts only within the run, and only a survey tells the two apart.
+// See journal/saved-rows.md.
 func (rd *Reader) FindPlace(place protocol.Place) protocol.Finding {
 	mark, history := place.Landmark, rd.ledger.Leadership.History()
 	outcome, surveyed := rd.surveys.asked[mark.Through]
+	run := rd.ledger.Incarnation().Booted
+	sameRun := run != 0 && run == place.Booted
+	inStream := mark.Through <= rd.log.Checked && rd.Landmark(mark.Through) == mark
 	switch {
 	case history.System == 0:
 		return protocol.Pending
@@ -22,12 +26,16 @@ func (rd *Reader) FindPlace(place protocol.Place) protocol.Finding {
 		return protocol.OtherLog
 	case mark.Stamp == 0:
 		return protocol.Unproved
-	case flaw.On(flaw.SavedLandmark), mark.Through <= rd.log.Checked && rd.Landmark(mark.Through) == mark:
+	case flaw.On(flaw.SavedLandmark), inStream && sameRun:
 		return protocol.SameLog
 	case !surveyed || rd.surveys.stream != rd.stream.id || rd.surveys.member != rd.stream.member:
 		return protocol.Pending
-	case outcome.stamp == mark.Stamp:
+	case outcome.stamp == mark.Stamp && (sameRun || !outcome.relayed):
 		return protocol.SameLog
+	case outcome.stamp == mark.Stamp && run == 0:
+		return protocol.Pending
+	case outcome.stamp == mark.Stamp:
+		return protocol.Repeatable
 	case outcome.stamp != 0:
 		return protocol.OtherLog
 	case outcome.at < rd.stream.since:
@@ -41,6 +49,7 @@ func (rd *Reader) FindPlace(place protocol.Place) protocol.Finding {
 func (rd *Reader) GapBefore(place protocol.Place, after wal.LSN) (gap Gap, worthReading bool) {
 	gap = Gap{Restart: origin.Restart{After: wal.Never}, Landmark: place.Landmark, Applied: place.Landmark.Through}
 	finding := rd.FindPlace(place)
+	gap.NeedsSurvey = finding == protocol.Pending
 	if finding == protocol.SameLog {
 		gap.Restart = origin.Restart{From: place.ScoutFrom, After: after}
 	}

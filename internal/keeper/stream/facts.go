@@ -137,6 +137,7 @@ func (rd *Reader) Facts() protocol.Facts { return rd.facts }
 // FactsState describes the facts for a report, without the facts themselves or the drops.
 func (rd *Reader) FactsState() protocol.FactsState {
 	state := protocol.FactsState{Version: rd.facts.Version(), FactsThrough: rd.factsThrough, Doubts: append(rd.facts.Catalog.Doubts(), rd.ledger.Leadership.Doubts()...)}
+	state.NamedFrom = max(rd.facts.Since, rd.trust.doubtful)
 	if rd.trust.straddled != wal.Never {
 		state.WritersEnded = rd.trust.straddled
 	}

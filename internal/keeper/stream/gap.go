@@ -31,6 +31,8 @@ type Gap struct {
 	// Landmark, if set, is for the keeper to find. Applied is the node's position.
 	Landmark origin.Landmark
 	Applied  wal.LSN
+	// NeedsSurvey says that it is not enough to find the landmark in the stream.
+	NeedsSurvey bool
 }
 
 // noteRestart keeps the latest restart point of any slot, once the log has been validated that far.

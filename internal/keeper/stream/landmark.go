@@ -44,20 +44,21 @@ type surveys struct {
 
 // survey has no stamp if it failed.
 type survey struct {
-	stamp origin.Stamp
-	at    clock.Instant
+	stamp   origin.Stamp
+	relayed bool
+	at      clock.Instant
 }
 
 // Surveyed takes the outcome of a survey, which has no stamp if it failed.
-func (rd *Reader) Surveyed(now clock.Instant, id ID, found origin.Landmark) {
+func (rd *Reader) Surveyed(now clock.Instant, id ID, found origin.Surveyed) {
 	s := &rd.surveys
 	if id != s.stream || found.Through != s.running {
 		return
 	}
-	s.running, s.ended, s.asked[found.Through] = 0, true, survey{found.Stamp, now}
+	s.running, s.ended, s.asked[found.Through] = 0, true, survey{found.Stamp, found.Relayed, now}
 	rd.gaps.logReadable = found.Stamp != 0
 	if found.Stamp != 0 && rd.log.Ready() && found.Through >= rd.log.Base {
-		s.own, s.pause = s.own.Later(found), 0
+		s.own, s.pause = s.own.Later(found.Landmark), 0
 	}
 	rd.subscribers.ReportToAll()
 }
@@ -87,7 +88,7 @@ func (rd *Reader) stepSurveys(now clock.Instant) {
 	source := rd.ledger.Member(member)
 	unanswered := slices.IndexFunc(gaps, func(gap Gap) bool {
 		_, answered := s.asked[gap.Landmark.Through]
-		return !answered && gap.Landmark.Through <= source.Replayed && rd.find(gap) == protocol.Pending
+		return !answered && gap.Landmark.Through <= source.Replayed && (gap.NeedsSurvey || rd.find(gap) == protocol.Pending)
 	})
 	switch {
 	case !usable:

@@ -137,7 +137,8 @@ func (p *process) loadAll() {
 		}
 		w.logf("%s begins to load shard %d", p.node.id, shard)
 		p.loading[shard] = true
-		load.Begin(p.now(), p.cache)
+		drops, _ := p.cache.LastDrops(p.now(), shard)
+		load.Begin(p.now(), p.cache, drops)
 		// A slow disk leaves the feed time to go on, after the node has caught up.
 		p.after(w.Between(0, virtual.Pick(w.Loop, ms, 2*time.Second)), func() { p.stepLoad(shard, load) })
 	}

@@ -166,10 +166,17 @@ func TestFilesOfOtherLogsAreNeverLoaded(t *testing.T) {
 	}
 }
 
+const longRecovery = 70 * second
+
 // harmlessOutages leave the rows good.
 var harmlessOutages = map[string]func(*World, *pgmodel.Shard){
 	"nothing happens":     func(*World, *pgmodel.Shard) {},
 	"the primary crashes": func(w *World, shard *pgmodel.Shard) { w.crashMember(shard.Primary, 100*ms) },
+	"the members take over a minute to return": func(w *World, shard *pgmodel.Shard) {
+		for _, m := range shard.Members {
+			w.crashMember(m, longRecovery)
+		}
+	},
 	"the shard fails over": func(w *World, shard *pgmodel.Shard) {
 		w.crashMember(shard.Primary, 100*ms)
 		w.failOver(shard, true, 10*ms, 100*ms)
@@ -201,6 +208,9 @@ func TestNodesThatAllRestartServeTheirRowsWithNoFill(t *testing.T) {
 					outage(w, shard)
 					w.pass(second)
 				})(w)
+				if !w.store.Shards[0].Primary.Up() {
+					w.pass(longRecovery)
+				}
 				for _, key := range kept {
 					for _, n := range w.holders(key) {
 						if e := n.explain(key); !e.Served {

@@ -78,7 +78,7 @@ func (r *runner) Survey(id keeper.StreamID, member int, request origin.SurveyReq
 		if !w.setup.NoScouts && !w.isCut(path{from: r.node, member: m}) {
 			found.Stamp = m.Survey(request)
 		}
-		r.handle(func(now clock.Instant) { r.keeper.Surveyed(now, id, found) })
+		r.handle(func(now clock.Instant) { r.keeper.Surveyed(now, id, origin.Surveyed{Landmark: found}) })
 	})
 }
 

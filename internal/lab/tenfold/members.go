@@ -139,7 +139,7 @@ func (m *members) fill(task *reactor.Task, leases []origin.Lease) {
 func (m *members) Survey(id keeper.StreamID, _ int, request origin.SurveyRequest) {
 	found := origin.Landmark{Through: request.Through, Stamp: origin.StampOf(request.Through, 1)}
 	m.Go(func(context.Context, *reactor.Task) {
-		m.Do(func(now clock.Instant, k *keeper.Keeper) { k.Surveyed(now, id, found) })
+		m.Do(func(now clock.Instant, k *keeper.Keeper) { k.Surveyed(now, id, origin.Surveyed{Landmark: found}) })
 	})
 }
 

@@ -27,6 +27,13 @@ func (l Landmark) Later(other Landmark) Landmark {
 	return l
 }
 
+// Surveyed is the outcome of a survey, which has no stamp if it failed.
+type Surveyed struct {
+	Landmark
+	// Relayed says that the commit is a subscription's. It has the publisher's time, so a restored copy can write its stamp again.
+	Relayed bool
+}
+
 // SurveyRequest asks for the landmark of a member's log at a position.
 type SurveyRequest struct {
 	Through wal.LSN

@@ -68,14 +68,17 @@ type Dir struct {
 	ctx             context.Context
 	cancel          context.CancelFunc
 	stopping, ended chan struct{}
-	// reviews takes a channel, which is closed once the files have been reviewed.
-	reviews chan chan struct{}
+	// reviews takes a channel, with room for the outcome of a review of the files.
+	reviews chan chan error
+	// dropsAtStart is indexed by shard.
+	dropsAtStart []protocol.Drops
 	// progress counts the steps of saves.
 	progress atomic.Uint64
 
 	mu     sync.Mutex
 	status Status
-	files  map[keyspace.Shard]fileOnDisk
+	// files has each shard that may have one.
+	files map[keyspace.Shard]fileOnDisk
 }
 
 // fileOnDisk is what decides when a file must go.
@@ -90,7 +93,7 @@ func Open(path string) (*Dir, error) {
 		return nil, nil //nolint:nilnil // a nil Dir is valid
 	}
 	d := &Dir{disk: &disk{path: path}, claimed: make(chan struct{}), stopping: make(chan struct{}), ended: make(chan struct{}),
-		reviews: make(chan chan struct{}), files: map[keyspace.Shard]fileOnDisk{}}
+		reviews: make(chan chan error), files: map[keyspace.Shard]fileOnDisk{}}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.status.Problem = unanswered
 	go func() {
@@ -118,12 +121,19 @@ func isMistake(err error) bool {
 	return slices.ContainsFunc(mistakes, func(mistake error) bool { return errors.Is(err, mistake) })
 }
 
-// Start loads the files, and from then on saves. The cache must have been configured.
+// Start loads the files, and from then on saves. The cache must have been configured, and have etcd's drops.
 func (d *Dir) Start(options Options) {
-	if d != nil {
-		d.Options = options
-		go d.run()
+	if d == nil {
+		return
 	}
+	d.Options = options
+	for shard := range keyspace.Shard(d.Shards) {
+		drops, _ := d.Cache.LastDrops(clock.Now(), shard)
+		d.dropsAtStart = append(d.dropsAtStart, drops)
+		// A file must go at a drop even if the node never gets to open it.
+		d.files[shard] = fileOnDisk{drops, time.Now().Add(shortestPeriod + lifetime)}
+	}
+	go d.run()
 }
 
 func (d *Dir) run() {
@@ -150,10 +160,9 @@ func (d *Dir) run() {
 		case <-trusted:
 			d.disk.clearLoads()
 		case <-ticks:
-			d.review()
+			_ = d.review() // The status shows a failure, and the next tick tries again.
 		case reviewed := <-d.reviews:
-			d.review()
-			close(reviewed)
+			reviewed <- d.review()
 		case <-due:
 			due = time.After(d.nextPeriod())
 			d.save(periodic)
@@ -172,43 +181,51 @@ func timeFor(bytes int64, rate float64) time.Duration {
 
 // review removes the files that have expired, and those from before a drop. A drop says that rows may be wrong, and a node
 // that has no etcd forgets it when it restarts.
-func (d *Dir) review() {
+func (d *Dir) review() (failure error) {
 	d.mu.Lock()
 	var outdated []keyspace.Shard
 	for shard, file := range d.files {
 		drops, _ := d.Cache.LastDrops(clock.Now(), shard)
 		if _, news := file.drops.Merge(drops); len(news) > 0 || time.Now().After(file.expires) {
 			outdated = append(outdated, shard)
-			delete(d.files, shard)
 		}
 	}
 	d.mu.Unlock()
 	for _, shard := range outdated {
 		if err := d.disk.remove(shard); err != nil {
 			d.noteProblem(err)
+			failure = err
+			continue
 		}
+		d.mu.Lock()
+		delete(d.files, shard)
+		d.mu.Unlock()
 		d.change(shard, func(s *ShardStatus) { s.Saved = Saved{} })
 	}
+	return failure
 }
 
-// Dropped returns once the files from before a drop have been removed, or fails if the disk is too slow for that.
-func (d *Dir) Dropped(ctx context.Context) error {
+// Dropped returns once the files from before a drop have been removed, or fails if the disk refuses or is too slow.
+func (d *Dir) Dropped(ctx context.Context) (err error) {
 	if d == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, dropPatience)
 	defer cancel()
-	reviewed := make(chan struct{})
+	reviewed := make(chan error, 1)
 	select {
 	case d.reviews <- reviewed:
 	case <-ctx.Done():
 	}
 	select {
-	case <-reviewed:
-		return nil
+	case err = <-reviewed:
 	case <-ctx.Done():
-		return errors.New("the rows in data_dir could not be removed in time, and a restart could bring them back; run this again")
+		err = errors.New(unanswered)
 	}
+	if err != nil {
+		return fmt.Errorf("the rows in data_dir could not be removed, and a restart could bring them back; run this again: %w", err)
+	}
+	return nil
 }
 
 // Stop saves once more, while the node still serves.

@@ -26,7 +26,7 @@ const (
 )
 
 // fileName matches all that the node ever removes. Files are named by shard and not by node, since a pod's successor has another name.
-var fileName = regexp.MustCompile(`^shard-(\d+)\.rows(\.new)?$`)
+var fileName = regexp.MustCompile(`^shard-(0|[1-9]\d*)\.rows(\.new)?$`)
 
 var errShared = errors.New("another node is using it; give each node a directory of its own")
 
@@ -91,11 +91,21 @@ func (d *disk) list(shards int) (found []keyspace.Shard, err error) {
 	return found, err
 }
 
+// remove syncs the directory, so that a power cut does not bring the file back.
 func (d *disk) remove(shard keyspace.Shard) error {
-	if err := os.Remove(d.file(shard)); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Lstat(d.file(shard)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err := d.claim(); err != nil {
+		return err
+	} else if err := os.Remove(d.file(shard)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return nil
+	dir, err := os.Open(d.path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
 }
 
 // countLoad notes that this process is about to load, and returns how many before it have crashed. The count is the

@@ -13,10 +13,13 @@ import (
 	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
-// catchUpTick is how often a load looks whether the node has caught up.
-const catchUpTick = 5 * time.Millisecond
+// A load looks whether the node has caught up after each hundredth of the time that it has waited, within these bounds.
+const shortestCatchUpTick, longestCatchUpTick = 5 * time.Millisecond, 100 * time.Millisecond
 
-var errCrashLoop = errors.New("the node has twice crashed within a minute of loading it")
+var (
+	errCrashLoop = errors.New("the node has twice crashed within a minute of loading it")
+	errExpired   = errors.New("it expired before the node could catch up on it")
+)
 
 // startLoads loads the shards side by side. It leaves a processor to the reads.
 func (d *Dir) startLoads(ctx context.Context, loads *sync.WaitGroup) {
@@ -65,12 +68,12 @@ func (d *Dir) load(ctx context.Context, shard keyspace.Shard, turns chan struct{
 	} else if ctx.Err() != nil {
 		return
 	}
+	load.Begin(clock.Now(), d.Cache, d.dropsAtStart[shard])
 	written, expires := load.Times()
 	d.mu.Lock()
 	d.files[shard] = fileOnDisk{load.Drops(), expires}
 	d.mu.Unlock()
 
-	load.Begin(clock.Now(), d.Cache)
 	outcome := Load{State: Loading, Age: began.Sub(written)}
 	for progress := saved.Stored; progress != saved.Ended; {
 		if load.Read(); ctx.Err() != nil {
@@ -79,8 +82,11 @@ func (d *Dir) load(ctx context.Context, shard keyspace.Shard, turns chan struct{
 		turns <- struct{}{}
 		progress = load.Store(clock.Now())
 		<-turns
-		if progress == saved.CatchingUp {
-			time.Sleep(catchUpTick)
+		if progress == saved.CatchingUp && time.Now().After(expires) {
+			load.Abandon(errExpired)
+			break
+		} else if progress == saved.CatchingUp {
+			time.Sleep(min(max(time.Since(began)/100, shortestCatchUpTick), longestCatchUpTick))
 			outcome.CatchUp = time.Since(began)
 			continue
 		}

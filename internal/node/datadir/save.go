@@ -89,7 +89,7 @@ func (d *Dir) save(why occasion) {
 		total.Rows, total.Bytes = total.Rows+f.Rows, total.Bytes+f.Bytes
 	}
 	if d.noteProblem(problem); d.ctx.Err() == nil {
-		d.review() // A drop may have come since the scan's end.
+		_ = d.review() // A drop may have come since the scan's end.
 	}
 	if why == final {
 		d.Logger.Info("saved the rows", "rows", total.Rows, "bytes", total.Bytes, "took", time.Since(began).Round(time.Millisecond))
@@ -111,8 +111,7 @@ func (d *Dir) scan(save *saved.Save, why occasion) error {
 		case <-stopping:
 			return errInterrupted
 		case reviewed := <-d.reviews:
-			d.review()
-			close(reviewed)
+			reviewed <- d.review()
 		default:
 		}
 		if why == periodic {

@@ -29,10 +29,10 @@ func LookBack(ctx context.Context, target postgres.Target, request origin.Lookba
 
 func lookBack(ctx context.Context, target postgres.Target, request origin.Lookback, history wal.History, segment wal.LSN) (origin.LookbackResult, error) {
 	landmark := request.Landmark
-	stamp, err := Survey(ctx, target, origin.SurveyRequest{Through: landmark.Through, History: history, Segment: segment})
+	found, err := Survey(ctx, target, origin.SurveyRequest{Through: landmark.Through, History: history, Segment: segment})
 	if err != nil {
 		return origin.LookbackResult{}, err
-	} else if stamp != landmark.Stamp {
+	} else if found.Stamp != landmark.Stamp {
 		return origin.LookbackResult{Outcome: origin.LandmarkMissing}, nil
 	}
 	result := origin.LookbackResult{Outcome: origin.LandmarkFound}

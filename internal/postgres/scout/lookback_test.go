@@ -18,9 +18,9 @@ func TestALookBackFindsTheLandmarkAndTheFirstStartOrStopAfterIt(t *testing.T) {
 	mark := func() origin.Landmark {
 		shard.Exec("SELECT pg_logical_emit_message(true, '', '')")
 		through := shard.Flushed()
-		stamp, err := Survey(t.Context(), target, origin.SurveyRequest{Through: through, History: history, Segment: segment})
+		found, err := Survey(t.Context(), target, origin.SurveyRequest{Through: through, History: history, Segment: segment})
 		shardtest.Must(t, err)
-		return origin.Landmark{Through: through, Stamp: stamp}
+		return found.Landmark
 	}
 	lookBack := func(landmark origin.Landmark) origin.LookbackResult {
 		result, _ := LookBack(t.Context(), target, origin.Lookback{Landmark: landmark, After: landmark.Through, Through: mark().Through}, history, segment)

@@ -22,16 +22,16 @@ var (
 	errNoStamp = fmt.Errorf("the last %d MB of log have no commit or checkpoint", farLog>>20)
 )
 
-// Survey reads a landmark's stamp from a member's log.
-func Survey(ctx context.Context, target postgres.Target, request origin.SurveyRequest) (stamp origin.Stamp, err error) {
+// Survey reads a landmark from a member's log.
+func Survey(ctx context.Context, target postgres.Target, request origin.SurveyRequest) (found origin.Surveyed, err error) {
 	// The file before may have been removed, so none is begun without need.
 	from := max(request.Through-request.Through%pageBytes-nearLog, fileBefore(request.Through, request.Segment))
 	for ; err == nil && from+farLog >= request.Through; from = fileBefore(from, request.Segment) {
-		if stamp, err = lastStamp(ctx, target, request, from); stamp != 0 {
-			return stamp, nil
+		if found, err = lastStamp(ctx, target, request, from); found.Stamp != 0 {
+			return found, nil
 		}
 	}
-	return 0, fmt.Errorf("survey of %s: %w", target, cmp.Or(context.Cause(ctx), err, errNoStamp))
+	return found, fmt.Errorf("survey of %s: %w", target, cmp.Or(context.Cause(ctx), err, errNoStamp))
 }
 
 // fileBefore returns the start of the file that has the last byte before a position.
@@ -55,40 +55,42 @@ func readThrough(ctx context.Context, target postgres.Target, history wal.Histor
 	return cmp.Or(err, errShutdown)
 }
 
-// lastStamp reads from the start of a page, and returns zero if no record has a stamp.
-func lastStamp(ctx context.Context, target postgres.Target, request origin.SurveyRequest, from wal.LSN) (origin.Stamp, error) {
-	var last origin.Stamp
+// lastStamp reads from the start of a page, and finds no stamp if no record has one.
+func lastStamp(ctx context.Context, target postgres.Target, request origin.SurveyRequest, from wal.LSN) (origin.Surveyed, error) {
+	none := origin.Surveyed{Landmark: origin.Landmark{Through: request.Through}}
+	last := none
 	note := func(r record) error {
-		stamp, err := r.stamp()
-		if r.end <= request.Through {
-			last = cmp.Or(stamp, last)
+		stamp, relayed, err := r.stamp()
+		if r.end <= request.Through && stamp != 0 {
+			last.Stamp, last.Relayed = stamp, relayed
 		}
 		return err
 	}
 	log := newLogReader(from, request.Segment)
 	log.seeking = true
 	if err := readThrough(ctx, target, request.History, log, request.Through, note); err != nil {
-		return 0, err
+		return none, err
 	}
 	return last, nil
 }
 
 // stamp is zero unless the record is a commit or a checkpoint. A commit's is the same as in a stream.
-func (r record) stamp() (origin.Stamp, error) {
+func (r record) stamp() (_ origin.Stamp, relayed bool, _ error) {
 	const hasParts, hasOrigin, timeBytes = 0x80, 1 << 5, 8
 	op := r.info & operationMask
 	isCommit := r.manager == transactionManager && (op == commit || op == commitPrepared)
 	if r.manager == logManager && r.info&0xF0 <= onlineCheckpoint {
-		return origin.StampOf(r.end, xxhash.Sum64(r.body)), nil // Its time is in seconds, so its counters must help.
+		return origin.StampOf(r.end, xxhash.Sum64(r.body)), false, nil // Its time is in seconds, so its counters must help.
 	} else if !isCommit {
-		return 0, nil
+		return 0, false, nil
 	}
 	p, err := r.open()
 	whole := p.main.Rest
 	time := p.main.Little(timeBytes)
-	if r.info&hasParts != 0 && p.main.uint32()&hasOrigin != 0 {
+	relayed = r.info&hasParts != 0 && p.main.uint32()&hasOrigin != 0
+	if relayed {
 		// For a subscription's commit, a stream gives the publisher's time, which is the record's last part.
 		time = binary.LittleEndian.Uint64(whole[len(whole)-timeBytes:])
 	}
-	return origin.StampOf(r.end, time), cmp.Or(err, p.main.err())
+	return origin.StampOf(r.end, time), relayed, cmp.Or(err, p.main.err())
 }

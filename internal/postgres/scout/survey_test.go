@@ -17,9 +17,9 @@ func TestASurveyFindsTheStampThatTheStreamGave(t *testing.T) {
 	segment := wal.LSN(pgtest.Value[int64](t, shard.Primary(), "SELECT pg_size_bytes(current_setting('wal_segment_size'))"))
 	survey := func(through wal.LSN) origin.Stamp {
 		logical.reach(through)
-		stamp, err := Survey(t.Context(), replica(shard), origin.SurveyRequest{Through: through, History: wal.History{Timeline: 1}, Segment: segment})
+		found, err := Survey(t.Context(), replica(shard), origin.SurveyRequest{Through: through, History: wal.History{Timeline: 1}, Segment: segment})
 		shardtest.Must(t, err)
-		return stamp
+		return found.Stamp
 	}
 	const padding = "SELECT pg_logical_emit_message(false, '', repeat('x', 200000)), pg_switch_wal()"
 	var last origin.Commit
