@@ -338,3 +338,17 @@ Among them were an identity narrowed, columns or labels swapped, a unique index 
 a changed primary key, a 6 MB value under `where`, and publication through the root.
 
 Not modelled: a look-up that is added or changed while nodes run, and DDL that concerns only one of a relation's tables.
+
+## Where the time goes
+
+A seed of `TestRandomFaults` now has about 22,000 events, and took 0.14 to 0.2 s of CPU on a crowded machine. The profile is flat: no function has over 3%, and the loop and the model have little.
+The keepers' steps take 24%, allocation 13%, and the reads that wait in doubt 15%, since each tick judges their tokens again.
+
+| Tried, on 100 seeds | CPU, in two runs side by side | Verdict |
+| --- | --- | --- |
+| Before | 13.9 and 14.3 s | |
+| `History.Shared` returns early for equal histories, `Record.Discards` copies no record, and `Map.Held` sets a group's slots at once | 13.6 and 13.4 s | Kept. The three were not timed apart. |
+| That, with profile-guided optimization | 13.2 and 12.8 s | Dropped. Its build took 190 s of CPU, about what it would save the suite. |
+| Collecting at 400% in place of 1600% | 17.2 s against 16.9, in one run | Dropped |
+
+Not built: a read in doubt could skip its judging until some shard's view has changed. That would save at most 10%.
