@@ -78,8 +78,10 @@ func shardFact(spec config.Spec) string {
 		}
 	}
 	// Each call of freshet.note_restore changes the hash's seed. It must not on a shard that is taken back to format 5, whose nodes do not see that.
+	// So does a format that is too old. The last release serves it, and its nodes must not take a feed that has no keys for one under their catalog.
 	return `UNION ALL
-    SELECT 'shard', hash_record_extended(f, outgrown::integer + coalesce((SELECT xmin::text::bigint << 1 FROM pg_proc WHERE oid = to_regproc('freshet.last_restore') AND s.format >= 6), 0)),
+    SELECT 'shard', hash_record_extended(f, outgrown::integer + 2 * (s.format < ` + strconv.Itoa(OldestFormat) + `)::integer
+      + coalesce((SELECT xmin::text::bigint << 1 FROM pg_proc WHERE oid = to_regproc('freshet.last_restore') AND s.format >= 6), 0)),
       (to_jsonb(f) || to_jsonb(o))::json, epoch
     FROM freshet.shard s, LATERAL (SELECT ` + strconv.FormatBool(unsharded(spec)) + ` AND (SELECT count(*) FROM freshet.ownership WHERE owned) < buckets AS outgrown OFFSET 0) o,
       LATERAL (SELECT s.tableoid, id, format, buckets, prefixes, id = ANY ('{` + strings.Join(excused, ",") + `}') AS excused,
