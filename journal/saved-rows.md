@@ -136,5 +136,6 @@ These add to [the manual](../docs/operations.md#saved-rows).
 
 - Loading needs [scouts](../docs/lag.md#allowing-it), which read at most 4 GB of a shard's WAL. Without them it works only while another node has kept the shard since the save, for up to 20 s.
 - A node ignores files of another release or cluster, and rows from before a `freshet drop` or a change of `tables` or `routing`. It deletes them after two crashes within a minute of loading.
+- If the last commit before the save was a subscription's, the file is used only while the same run of the primary lasts.
 - A node copies from its peers only the rows that it has not loaded.
 - Saving at 20 MB/s writes 1.7 TB a day. A stop allows its save 3 s, and 5 s for each GB, up to 60 s.
