@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -31,6 +32,16 @@ func (r *records) copiesSetting() placement.Copies {
 		return placement.Auto
 	}
 	return cmp.Or(r.spec.Copies, r.defaultCopies, placement.Pair)
+}
+
+// checkReadable refuses `copies: auto` while another node is of release 0.5. That would ignore the whole Spec, and every later one.
+func (r *records) checkReadable(setting placement.Copies, self placement.NodeID) error {
+	for _, node := range r.nodes {
+		if setting == placement.Auto && !node.Chooses && node.ID != self {
+			return fmt.Errorf("%w: node %s is of release 0.5, which cannot read copies: auto; upgrade every node first", ErrInvalid, node.ID)
+		}
+	}
+	return nil
 }
 
 // plan keeps the former number of copies in force until every serving node is warm for the new one.

@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"errors"
 	"log/slog"
+	"strings"
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
@@ -60,4 +62,26 @@ func TestAutoFallsOnAnyNodesWordAndRisesOnAllOfTheirs(t *testing.T) {
 	expect("the operator's number counts", 2, 2, remove(nodeKey("c")), put(specKey, spec), node("a", 2, 0, content))
 	spec.Copies = placement.Auto
 	expect("a cluster that has never chosen starts from what its nodes have", 2, 2, put(specKey, spec), remove(copiesKey))
+}
+
+func TestAutoIsNotPublishedWhileANodeCannotReadIt(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.join("a"), w.join("b")
+	w.settle(a, b)
+	setChooses := func(chooses bool) {
+		b.amend(func(r *nodeRecord) { r.Chooses = chooses })
+		eventually(t, "a sees it", func() (seen bool) {
+			a.state.read(func(r *records) { seen = r.nodes["b"].Chooses == chooses })
+			return seen
+		})
+	}
+	file := w.config("a", w.addr(), store+"copies: auto\n")
+	setChooses(false)
+	if err := reload(a, file); !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), "node b") || a.View().Spec.Copies == placement.Auto {
+		t.Fatalf("beside a node of release 0.5, the reload gave %v", err)
+	}
+	setChooses(true)
+	if must(t, reload(a, file)); a.View().Spec.Copies != placement.Auto {
+		t.Error("the setting was not published after the upgrade")
+	}
 }

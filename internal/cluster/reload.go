@@ -206,6 +206,9 @@ func (c *Cluster) publish(ctx context.Context, next specRecord, replaces stamp, 
 		if r.behind || r.stamp != replaces {
 			return next.Spec, nil, errOvertaken
 		}
+		if err := r.checkReadable(next.Copies, c.self); err != nil && !at.alone {
+			return next.Spec, nil, err
+		}
 		carried, err := r.carryMarksToURLs(next.Spec)
 		spec := r.markedAfter(next.Spec, carried)
 		if err != nil {
