@@ -34,6 +34,13 @@ func (r *records) copiesSetting() placement.Copies {
 	return cmp.Or(r.spec.Copies, r.defaultCopies, placement.Pair)
 }
 
+// ServesPlainClients reports whether a node must forward what it lacks for a client that is not in cluster mode.
+// Such a client works under `copies: auto` and under `all`, and so must on the way from one to the other.
+func (v *View) ServesPlainClients() bool {
+	plan := v.Map.Plan
+	return v.AutoCopies || (plan.Target == placement.All && plan.Now != plan.Target)
+}
+
 // checkReadable refuses `copies: auto` while another node is of release 0.5. That would ignore the whole Spec, and every later one.
 func (r *records) checkReadable(setting placement.Copies, self placement.NodeID) error {
 	for _, node := range r.nodes {

@@ -58,8 +58,14 @@ func TestAutoFallsOnAnyNodesWordAndRisesOnAllOfTheirs(t *testing.T) {
 
 	released := put(nodeKey("c"), nodeRecord{Node: placement.Node{ID: "c", State: placement.Joining}})
 	expect("a node of release 0.5 goes by the Spec, and so must the others", 4, all, node("a", 4, 0, content), released)
+	if !s.view.Load().ServesPlainClients() {
+		t.Error("a plain client would be redirected until the nodes hold all")
+	}
 	spec.Copies = 2
 	expect("the operator's number counts", 2, 2, remove(nodeKey("c")), put(specKey, spec), node("a", 2, 0, content))
+	if s.view.Load().ServesPlainClients() {
+		t.Error("a fixed number of copies no longer redirects")
+	}
 	spec.Copies = placement.Auto
 	expect("a cluster that has never chosen starts from what its nodes have", 2, 2, put(specKey, spec), remove(copiesKey))
 }

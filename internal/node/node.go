@@ -166,7 +166,7 @@ func run(ctx context.Context, cfg *config.Node, logger *slog.Logger, rig Rig) er
 		Cache: reader{n.cache, n.ticker}, Hits: n.cache, Loop: loop, Self: cfg.Name, Topology: n.placement.Load, Forward: forwarder.Read, Heard: n.serves, LostKeepers: n.cache.LostKeepers, AfterMisses: n.mesh.FlushSmall,
 		Cluster: func() *placement.Cluster { return n.cluster.View().Cluster },
 		Split:   n.cache.Split, Primaries: n.cache.Primaries,
-		ShardOf: n.cache.ShardOf, ResolveTickets: n.cache.ResolveTickets, ForwardsAll: n.autoCopies,
+		ShardOf: n.cache.ShardOf, ResolveTickets: n.cache.ResolveTickets, ForwardsAll: n.servesPlainClients,
 		Types: (&rowTypes{facts: n.cache.Facts}).tables,
 		Meter: &n.meter, MaxConnections: clientLimit(cfg.Spec), Auth: n.config, TLS: n.config.ServerTLS(), Logger: logger,
 	})

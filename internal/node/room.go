@@ -19,7 +19,7 @@ func (n *node) reviewRoom(m *placement.Map) {
 	n.cluster.Advise(m.Plan.Now, advice)
 }
 
-func (n *node) autoCopies() bool { return n.cluster.View().AutoCopies }
+func (n *node) servesPlainClients() bool { return n.cluster.View().ServesPlainClients() }
 
 func (n *node) reportCopies(report *admin.Report) {
 	view := n.cluster.View()
