@@ -64,3 +64,7 @@ The tunnels were full again with a third fewer bytes, so packets count too. The 
 - **It did not recover from the zone's return.** From then to the end, up to half of the shards were 17 to 50 s stale.
 
 Writers took 39 cores with tickets, against 53, and probes 12 against 6.4.
+
+## With the rules for full links: f422b8d0
+
+**The question.** Do [those rules](full-links.md), which hold in the simulator and on ten nodes, let the real size warm up and recover?
