@@ -88,7 +88,8 @@ var lossyFailover = Scenario{"an asynchronous failover loses the last writes", b
 	w.pass(3 * second)
 }}
 
-const lossyFailoverSeeds = 40
+// One seed can bring several alarms, so a few dozen cannot tell a rate.
+const lossyFailoverSeeds = 320
 
 func TestALossyFailoverAlarmsFewOtherSessions(t *testing.T) {
 	t.Parallel()

@@ -107,21 +107,26 @@ func keepsPromises(t *testing.T, s Scenario, seeds uint64, open ...openSeed) {
 	if *ticketsFlag != "only" {
 		keepsPromisesWithin(t, budget, s, seeds, open...)
 	}
-	if *ticketsFlag != "none" && (*seedFlag == 0 || *ticketsFlag == "only") {
-		if _, own := budgets[t.Name()+withTickets]; own {
-			budget = budgetOf(t.Name() + withTickets)
-		}
-		keepsPromisesWithin(t, budget, s.WithTickets(), (seeds+3)/4)
+	if *ticketsFlag == "none" || (*seedFlag != 0 && *ticketsFlag != "only") {
+		return
+	}
+	ceiling := budget
+	for doubt, most := range ticketAlarms[t.Name()] {
+		ceiling[doubt] = max(ceiling[doubt], most)
+	}
+	needless := keepsPromisesWithin(t, ceiling, s.WithTickets(), (seeds+3)/4)
+	if err := overBudget(budget, needless); err != nil && ceiling != budget {
+		t.Run("alarms beside tickets", func(t *testing.T) { knownbug.Expect(t, "ticket-alarms", err) })
 	}
 }
 
-func keepsPromisesWithin(t *testing.T, budget check.Alarms, s Scenario, seeds uint64, open ...openSeed) {
+func keepsPromisesWithin(t *testing.T, budget check.Alarms, s Scenario, seeds uint64, open ...openSeed) (needless check.Alarms) {
 	t.Helper()
 	if *seedFlag != 0 {
 		if violation := s.tolerating(leastDoubt(budget)).Run(*seedFlag, os.Stdout).Violation; violation != nil {
 			t.Fatal(violation)
 		}
-		return
+		return needless
 	}
 	exploring := *seedsFlag != 0 || *firstFlag != 1
 	if exploring {
@@ -149,11 +154,12 @@ func keepsPromisesWithin(t *testing.T, budget check.Alarms, s Scenario, seeds ui
 		t.Error(err)
 	}
 	if tooFewToTell := seeds < 5 && strings.HasSuffix(s.Name, withTickets); tooFewToTell {
-		return
+		return total.Needless
 	}
 	if total.UsualHits == 0 || total.Hits == 0 || total.Waited == 0 || total.Writes == 0 {
 		t.Error("the scenario exercises too little")
 	}
+	return total.Needless
 }
 
 func (s Scenario) replayFlags() string {
