@@ -27,6 +27,8 @@ ones are in [docs/performance.md](../docs/performance.md).
 | [tickets](tickets.md), [ticket-keepers](ticket-keepers.md), [ticket-writers](ticket-writers.md) | How can a token be taken inside the write's own transaction? |
 | [saved-rows](saved-rows.md) | How does a node keep its rows through a restart, and why are they right? |
 | [auto-copies](auto-copies.md), [where-a-fill-goes](where-a-fill-goes.md) | What if one node cannot hold all rows, and who gets a row that was just read? |
+| [full-links](full-links.md) | How does a tier warm up and recover when its links have little to spare? |
+| [logins](logins.md) | How do shards on one server share their redials, and when may a slow probe finish? |
 | [slow-nodes](slow-nodes.md) | When does a client leave a node that is slow and not dead? |
 | [background-reads](background-reads.md) | How are a scan's misses, and repeats of refused reads, kept cheap? |
 | [clean-stops](clean-stops.md) | What does the simulator know of a clean stop, and what did that find? |

@@ -26,21 +26,22 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 
 | Kind | Bugs |
 | --- | --- |
-| [Wrong answers, and gaps that could lead to one](#wrong-answers-and-gaps-that-could-lead-to-one) | 211 |
+| [Wrong answers, and gaps that could lead to one](#wrong-answers-and-gaps-that-could-lead-to-one) | 223 |
 | [A lost write went unreported](#a-lost-write-went-unreported) | 88 |
-| [Moves and migrations let rows escape](#moves-and-migrations-let-rows-escape) | 43 |
-| [A write that survived was reported lost](#a-write-that-survived-was-reported-lost) | 64 |
+| [Moves and migrations let rows escape](#moves-and-migrations-let-rows-escape) | 45 |
+| [A write that survived was reported lost](#a-write-that-survived-was-reported-lost) | 66 |
 | [Clients, cookies and decoding](#clients-cookies-and-decoding) | 67 |
 | [Rights and secrets](#rights-and-secrets) | 29 |
 | [Writes, migrations or restores were blocked](#writes-migrations-or-restores-were-blocked) | 35 |
-| [Needless refusals, delays and refills](#needless-refusals-delays-and-refills) | 188 |
-| [Memory, connections and load on the database](#memory-connections-and-load-on-the-database) | 63 |
-| [Settings, marks and membership](#settings-marks-and-membership) | 39 |
+| [Needless refusals, delays and refills](#needless-refusals-delays-and-refills) | 193 |
+| [Memory, connections and load on the database](#memory-connections-and-load-on-the-database) | 64 |
+| [Settings, marks and membership](#settings-marks-and-membership) | 40 |
 | [Misleading messages and docs](#misleading-messages-and-docs) | 52 |
 | [Tests and rigs](#tests-and-rigs) | 32 |
 
 ### Wrong answers, and gaps that could lead to one
 
+- [added-column-refill](added-column-refill.md): An added column sent reads to the database
 - [archived-commit](archived-commit.md): A row's upper bound missed a commit that was replayed from an archive
 - [backup-as-member](backup-as-member.md): A backup's connection passed for a member's
 - [behind-the-facts](behind-the-facts.md): A replica that had not reached the newest facts vouched for a primary's stream
@@ -69,6 +70,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [F150](F150.md): A tool that syncs the schema dropped Freshet's tables
 - [F153](F153.md): A setting with no value took its default
 - [fill-under-old-key](fill-under-old-key.md): Just after a primary key changed, a read was answered by the old key
+- [glimpse-race](glimpse-race.md): The race detector reported a hit's unlocked copy
 - [H409](H409.md): After a restore to before a failover, a strict read went back
 - [H503](H503.md): After its clock was set back, a replica's crash went unseen
 - [H509](H509.md): A side copy whose clock had been set back passed for a failover
@@ -92,7 +94,9 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [L311](L311.md): A table's second name served the rows that a move had left behind
 - [late-currency](late-currency.md): A change of a role's or the database's `lc_monetary` went unnoticed
 - [left-address](left-address.md): A server that a lone `url` had left was admitted
+- [left-standby](left-standby.md): A server that its lone address has just left can be admitted (open)
 - [left-unlisted](left-unlisted.md): An ordinary new partition left its table read from the database for good
+- [local-clock-first](local-clock-first.md): A local read that paused could miss its session's write
 - [login-trigger](login-trigger.md): A login trigger changed streamed rows, or kept Freshet out
 - [long-statement](long-statement.md): A batch job kept sessions from leaving Freshet
 - [M201](M201.md): A former primary's restart ended a record's doubt
@@ -137,6 +141,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [N702](N702.md): A query of the primary left no note beside a new session's first
 - [N704](N704.md): After a failed pipeline, Predis 1.1 gave each key another key's row (a defect of Predis)
 - [N706](N706.md): A page's `fetch` to a sibling host missed its own write
+- [needless-single-copy](needless-single-copy.md): `copies: auto` gave up the second copy though two would do
 - [new-keeper-doubt](new-keeper-doubt.md): Without a superuser's set-up, each new keeper went without the quorum until the next checkpoint
 - [O202](O202.md): A failover during a move to another etcd gave stale reads without end
 - [O208](O208.md): A restored shard served a bucket's outdated rows
@@ -154,9 +159,13 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [Q203](Q203.md): Rows read as absent after a routing label was renamed
 - [Q208](Q208.md): A partition that came back was not read
 - [R605](R605.md): Under the chart, a literal database password started no node
+- [refused-format](refused-format.md): 0.5's nodes served stale rows beside new keepers, under an older set-up
+- [relayed-stamp](relayed-stamp.md): A subscription's commit vouched for a restored copy, and wrong rows were served
 - [removed-triggers](removed-triggers.md): A row that a shard takes without its triggers reads as absent (an assumption)
 - [S301](S301.md): A lone `url` that moved to a server which refused the node gave stale rows without end
 - [same-timeline](same-timeline.md): A silent member is started as a primary with no promotion
+- [saved-after-landmark](saved-after-landmark.md): Saved rows of a discarded migration were served
+- [saved-before-drop](saved-before-drop.md): Rows from before a drop stayed on disk, and could be served again
 - [scout-currency](scout-currency.md): A scout, or one keeper's stream, overlooked all writes to a table with a `money` column
 - [server-currency](server-currency.md): A change of the server's `lc_monetary` went unnoticed
 - [set-back-reload](set-back-reload.md): After a primary's clock was set back, a reload passed for none
@@ -179,6 +188,8 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [TF5](TF5.md): A paused node that was its own majority served a server that the cluster had left
 - [TH5](TH5.md): Undoing a restore was taken for a restart, and the restored log's rows stayed cached
 - [TH6](TH6.md): A lagging replica vouched for a restored primary's log, and discarded rows stayed cached
+- [TKT4](TKT4.md): The Go client missed what a deferred trigger did to its commit
+- [TKW1](TKW1.md): One failover was reported twice to a session with a ticket
 - [TL4](TL4.md): Through a relay standby, an unseen restore leaves discarded rows cached
 - [TM1](TM1.md): Writes to a partition that moved between two cached tables were missed
 - [TM3](TM3.md): DDL with `synchronous_commit = off` left old rows cached
@@ -223,6 +234,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [unsatisfied-list](unsatisfied-list.md): Under `*` or a weak default, a row was served that no standby had
 - [unseen-restore](unseen-restore.md): Replicas vouched for log that a restore out of the keepers' sight had discarded
 - [unseen-upstream](unseen-upstream.md): A cascading replica was verified by log that a restore had discarded
+- [unverified-source](unverified-source.md): A guard that streamed from an unverified replica filled nothing
 - [UO1](UO1.md): A half-received commit that was replayed from an archive sent sessions backwards
 - [UP1](UP1.md): A keeper without etcd served the old primary after a standby that only etcd knew of was promoted
 - [UQ2](UQ2.md): A slow marked member's promotion was noticed seconds late
@@ -346,6 +358,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 
 ### Moves and migrations let rows escape
 
+- [auto-beside-old-nodes](auto-beside-old-nodes.md): Setting `copies: auto` too early cut a node of release 0.5 off
 - [early-scan](early-scan.md): `take` vouched for a copy that had changed since it was read
 - [F141](F141.md): A deferred foreign key let a partition's rows in unread
 - [L304](L304.md): A receipt left out a table that was renamed away
@@ -371,6 +384,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [TC10](TC10.md): `take` vouched for a copy that its own transaction had yet to commit
 - [TJ2](TJ2.md): A member that was marked out vouched for a move's copy
 - [TJ7](TJ7.md): Neither a move nor the set-up checked a table whose routing did not fit
+- [TKT2](TKT2.md): The simulator released a bucket under a prepared transaction
 - [TO7](TO7.md): A template copy from before a move passed for the run that was confirmed
 - [TQ9](TQ9.md): Killed nodes that start together with every database moved take each other for running
 - [U402](U402.md): A dump or pg_upgrade left partitioned tables unchecked
@@ -425,6 +439,8 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [row-after-lost](row-after-lost.md): A discarded row could follow its `LOST`
 - [TB1](TB1.md): Another store's node shed a session's token, or called it lost
 - [TE1](TE1.md): A false LOST while a dead replica was marked out
+- [ticket-alarms](ticket-alarms.md): Beside tickets, other tokens get more needless `LOST` (open)
+- [TKT3](TKT3.md): With no node, a restart gave a needless `LOST` after forty writes
 - [TT4](TT4.md): With another size of WAL segment, a restart or an upgrade gave a false `LOST`
 - [TT5](TT5.md): A node that misses the rollback of an upgrade reports older writes lost
 - [U302](U302.md): `LOST` after plain restarts (open for tokens with no record)
@@ -643,6 +659,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [lone-scout](lone-scout.md): A shard with no replica got no scout for late decoding
 - [lost-release](lost-release.md): A bucket is refused when it returns to a shard that lost a release (open)
 - [mixed-fingerprints](mixed-fingerprints.md): Keepers of two releases gave one catalog two fingerprints
+- [moved-while-waiting](moved-while-waiting.md): A client that is not in cluster mode got `MOVED` under `copies: auto`
 - [N2](N2.md): DDL that committed while a new slot waited was never seen by its decoding
 - [N32](N32.md): `take` did not wait for rows that were copied with asynchronous commits
 - [N38](N38.md): After etcd had been emptied, the next edit of a file was dropped
@@ -691,6 +708,8 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [scout-patience](scout-patience.md): A node waits 8 s for a scout that says nothing (open)
 - [silent-keeper](silent-keeper.md): Reads waited 2.5 s at a failover during an upgrade
 - [slow-fingerprint](slow-fingerprint.md): A probe waits for a walk of all partitions
+- [slow-recovery](slow-recovery.md): Saved rows were refused when PostgreSQL took a minute to return
+- [stuck-rejoin](stuck-rejoin.md): The nodes of a zone that came back stayed joining
 - [TB9](TB9.md): Adding a nullable `money` column dropped all of the table's entries
 - [TC8](TC8.md): A rollout never took effect if etcd lost its data half way
 - [TC12](TC12.md): A move's copy could make nodes refuse a table's absent rows until the take
@@ -718,6 +737,8 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [TJ13](TJ13.md): A new node at a dead node's address rejected itself, and exited
 - [TK1](TK1.md): A joining node whose file had a placeholder for a date stopped every read
 - [TK2](TK2.md): A rollout that replaces a replica ends with every read refused
+- [TKT1](TKT1.md): A set-up waited for the tickets of other tables
+- [TKT5](TKT5.md): A commit with a ticket was called acknowledged after its list of standbys was emptied
 - [TL3](TL3.md): A renamed member counted as an unlisted standby
 - [TP1](TP1.md): An open part made a session's reads of all keys wait for a lagging shard
 - [TP3](TP3.md): A retry that took a transaction id still waited for no replica
@@ -808,6 +829,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [K10](K10.md): Slots kept more WAL than the 30 s that was promised
 - [K13-gate](K13-gate.md): A locked table still cost another table its misses
 - [large-default](large-default.md): An added column's default went whole into every node's catalog
+- [long-rounds](long-rounds.md): An overloaded node stopped its probes, and lost its connections again and again
 - [many-farewells](many-farewells.md): Every node connects to a server that is unlisted while the keepers are silent
 - [many-partitions](many-partitions.md): Thousands of partitions stopped all fills, and burned the database's CPU
 - [N42](N42.md): One connection's forwarded `MGET`s took gigabytes
@@ -860,6 +882,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [CI8](CI8.md): A rollout beside an open transaction left both streams on one member
 - [CI13](CI13.md): A second process took the name of a node that was slow to object
 - [CI15](CI15.md): A node took etcd's loss of its data for its own removal
+- [cold-on-full-links](cold-on-full-links.md): A tier on full links stayed cold, and read each key from the origin many times
 - [extra-beat](extra-beat.md): A slow prober could vouch for a reload for which it had no evidence
 - [forgotten-home](forgotten-home.md): After a power cut, over 16 nodes took their own slots for another cluster's
 - [J203](J203.md): A mark ended when its member restarted
