@@ -91,3 +91,16 @@ These add to [the manual](../docs/node-client.md#what-the-wrapper-does), for bot
 - A result waits for its token for at most the cache's timeout, and the write otherwise has none. The connection's next statement waits for the rest, as does the end of Django's `atomic`. A node-postgres pool replaces the connection.
 - Behind a pooler such as PgBouncer, a session also reads strictly for 2 s after each write that has no ticket, since its token may come from another server.
 - Prisma runs the `$transaction([...])` calls of one tick as that tick's first caller, whose session then reads strictly too. If that caller has no session, the writes get no token, so run background jobs in a session.
+
+## The main job, on an idle machine
+
+Release 0.5 and d7e374e6 ran `tramline-faults.yaml` in turn, three times each, with 4 shards and 4 nodes. The new code has other changes besides tickets, and lacks the Go client's later [check of the standbys](bugs/TKT5.md).
+
+| | Release 0.5 | With tickets | Target |
+| --- | --- | --- | --- |
+| Writers' CPU, s | 365, 345, 344 | 252, 231, 247 | 0.65 of 0.5's: missed, at 0.72 |
+| p99 with no fault, ms | 10.9, 11.1, 10.1 | 5.3, 3.7, 4.3 | 0.5: met, at 0.39 |
+| `lost_s` of the failover | 0.32, 0.38, 0.40 | 0.008, 0.003, 0.005 | 0.02 |
+| `lost_s` of the lost node | 0.10, 0.06, 0.17 | 0.0004, 0.001, 0.0004 | 0.02 |
+
+In `tramline.yaml`, 6aa3b731's writers took 0.62 of 0.5's time, and its p99 was 0.69 of 0.5's. That was before the Go client held a cursor again ([TKT4](bugs/TKT4.md)), which the runs above include.

@@ -68,3 +68,33 @@ Writers took 39 cores with tickets, against 53, and probes 12 against 6.4.
 ## With the rules for full links: f422b8d0
 
 **The question.** Do [those rules](full-links.md), which hold in the simulator and on ten nodes, let the real size warm up and recover?
+
+**They do, but a lost zone costs more than under release 0.5.** This time we ran both on the same machines, once each, the new code first. Neither had a violation.
+These machines had newer processors than those above, so the sections cannot be compared. Their hosts took about 2 of each machine's 8 cores. One node's clock was too far off, so 19 ran.
+
+| | Limit | Release 0.5 | f422b8d0 |
+| --- | --- | --- | --- |
+| From cold to 95% absorbed | 12 s | 91 s | 22 s |
+| With no fault: absorbed; keys refused | 99%; none | 93.5%; 3.6 million | 98.1%; 398,000 |
+| A read's p50; p99, ms | A bare round trip's | 32; refused | 20; 324 |
+| A bare round trip's | 3 | 21; 301 | 16; 123 |
+| Refused from the zone's loss until 10 s after its return | 0 | 17% | **30%** |
+| Refused in the whole run | 0 | 5.2% | 5.9% |
+| Cores: nodes; generators; probes; writers | | 45; 51; 6.9; 53 | 47; 49; 7.6; 44 |
+
+Under 0.5 the generators sent 3% of calls late, which spoils that run somewhat. The rest is of the new code.
+
+| Phase | Half of the nodes; 90%; the last | A node's machine, in cores of 8 (median) | Why the last were last |
+| --- | --- | --- | --- |
+| Cold, to 2 million entries | 38; 43; 47 s | 2.3 in programs, 2.0 in the kernel, 2.4 taken by the host, 1.3 idle, none on disk. It sent 138 MB/s. | Slower machines: the last two lost 3.8 cores to their hosts. |
+| Warm | | 2.0, 2.3, 0.7 and 2.5. It sent 160 MB/s, and its tunnel took 0.8 of a core. | |
+| The zone is away | | 3.6, 2.0, 0.6 and 1.3 | More work: the busiest node got 500,000 reads a second, and others under 100,000. |
+
+Inside a warm node, half of the hits took 0.1 ms and 99% about 3 ms. Half of the misses took 25 to 50 ms, and 99% about 250.
+
+## What stands in the way
+
+- **Clients crowd onto a few nodes once a zone is lost.** The survivors should each get 150,000 reads a second. The busiest got 410,000 to 500,000, and several went stale on most shards.
+  We suspect [probation](slow-nodes.md), which makes clients leave a node that stalls, but have not tested that.
+- **A warm node sends 160 MB/s, where answers and feed need 100.** Even a bare round trip then takes 16 ms, so nearly all reads count as late.
+- **A node takes 2.5 cores,** of which system calls are 23%. No other function reaches a tenth.
