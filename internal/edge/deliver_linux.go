@@ -1,5 +1,7 @@
 package edge
 
+import "github.com/freshet/freshet/internal/model/clock"
+
 // mailArrived has the answers to the link's waiting reads sent, if it can by a thread that is awake. They mostly come
 // on the node's own loop, and to wake the link's would cost more time than the write does.
 func (l *loopLink) mailArrived() {
@@ -34,6 +36,7 @@ func (l *loopLink) onlyAwaitsAnswers() bool {
 // sendMail reports whether the socket took all of the answers.
 func (l *loopLink) sendMail() bool {
 	s := l.connection
+	s.now = clock.Now()
 	s.borrow()
 	s.collect()
 	if _, whole, _ := l.send(); !whole {

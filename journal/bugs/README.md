@@ -26,7 +26,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 
 | Kind | Bugs |
 | --- | --- |
-| [Wrong answers, and gaps that could lead to one](#wrong-answers-and-gaps-that-could-lead-to-one) | 223 |
+| [Wrong answers, and gaps that could lead to one](#wrong-answers-and-gaps-that-could-lead-to-one) | 224 |
 | [A lost write went unreported](#a-lost-write-went-unreported) | 88 |
 | [Moves and migrations let rows escape](#moves-and-migrations-let-rows-escape) | 45 |
 | [A write that survived was reported lost](#a-write-that-survived-was-reported-lost) | 66 |
@@ -172,6 +172,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [shortened-response](shortened-response.md): A shortened response let an overlapping one lower its position
 - [silent-writer](silent-writer.md): A primary that takes writes out of the keepers' reach passes for dead (assumed)
 - [stale-catalog](stale-catalog.md): A migration above read committed went by an old catalog
+- [stale-step](stale-step.md): redis-py's repeats of a refused read each waited in full again
 - [TA1](TA1.md): A scout overlooked writes from just before `ALTER DATABASE ... SET TABLESPACE`
 - [TA2](TA2.md): A copied slot skipped an acknowledged commit
 - [TA4](TA4.md): Rows that were moved out of a default partition read as absent
