@@ -104,3 +104,4 @@ Release 0.5 and d7e374e6 ran `tramline-faults.yaml` in turn, three times each, w
 | `lost_s` of the lost node | 0.10, 0.06, 0.17 | 0.0004, 0.001, 0.0004 | 0.02 |
 
 In `tramline.yaml`, 6aa3b731's writers took 0.62 of 0.5's time, and its p99 was 0.69 of 0.5's. That was before the Go client held a cursor again ([TKT4](bugs/TKT4.md)), which the runs above include.
+With both of its checks, at 4168b1ff, writers took 121, 118 and 116 s against 178, 165 and 175, which is 0.67. The p99 was 5.3, 3.8 and 4.0 ms against 9.7, 11.1 and 10.0, which is 0.40.
