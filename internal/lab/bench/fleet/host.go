@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -41,7 +42,10 @@ func (h *Host) Serve(ctx context.Context) (*report.Record, error) {
 	if !slices.Contains(c.hosts(), h.Name) {
 		return nil, fmt.Errorf("the cluster has no host named %q", h.Name)
 	}
-	if err := os.MkdirAll(h.Dir, 0o755); err != nil {
+	var err error
+	if h.Dir, err = filepath.Abs(h.Dir); err != nil {
+		return nil, err
+	} else if err := os.MkdirAll(h.Dir, 0o755); err != nil {
 		return nil, err
 	}
 	h.layOut()
@@ -113,6 +117,7 @@ func (h *Host) stop() {
 			n.echo.Close()
 		}
 		_ = os.Remove(h.localSocket(n.number)) // It has one only in a run with local reads.
+		_ = os.RemoveAll(n.dataDir())
 	}
 	for _, m := range h.members {
 		m.stop()
@@ -169,8 +174,11 @@ func (h *Host) parts(f workload.Fault) (steps []func(context.Context, workload.F
 	}
 	inLostZone := func(number int) bool { return f.Do == workload.ZoneLoss && h.zoneOf(number) == f.Zone }
 	for _, n := range h.nodes {
-		if f.Do == workload.NodeKill && int(f.Node) == n.number || inLostZone(n.number) {
+		switch isNamed := f.Do == workload.NodeKill && int(f.Node) == n.number; {
+		case isNamed, f.Do == workload.AllNodesKill, inLostZone(n.number):
 			steps = append(steps, n.lose)
+		case f.Do == workload.AllNodesRestart:
+			steps = append(steps, n.restart)
 		}
 	}
 	for _, e := range h.etcd {

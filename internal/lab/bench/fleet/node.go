@@ -3,6 +3,7 @@ package fleet
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -14,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
@@ -21,6 +23,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/proc"
+	"github.com/freshet/freshet/internal/lab/workload"
 	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
@@ -33,6 +36,9 @@ type node struct {
 }
 
 func (n *node) name() string { return fmt.Sprintf("node%d", n.number) }
+
+// dataDir is removed at the run's end, as the databases are.
+func (n *node) dataDir() string { return filepath.Join(n.host.Dir, n.name()+".rows") }
 
 func (p *Plan) schema() sandbox.Schema { return sandbox.SchemaOf(p.Workload) }
 
@@ -89,7 +95,7 @@ shards:
 	}
 	fmt.Fprintf(&text, "zone: %s\n", h.zoneOf(n.number))
 	if h.Workload.SaveRows {
-		fmt.Fprintf(&text, "data_dir: %s.rows\n", n.name())
+		fmt.Fprintf(&text, "data_dir: %q\n", n.dataDir())
 	}
 	if h.Run.Local {
 		fmt.Fprintf(&text, "local: %q\n", h.localSocket(n.number))
@@ -128,6 +134,25 @@ func (n *node) start(ctx context.Context) error {
 		return fmt.Errorf("%s did not become ready: %w; its log ends with:\n%s", n.name(), err, p.LogTail())
 	}
 	return nil
+}
+
+// stopPatience is more than a node allows itself for its last save and its handover.
+const stopPatience = 90 * time.Second
+
+// restart stops the node in order, and starts it as soon as it has ended.
+func (n *node) restart(ctx context.Context, _ workload.Fault) error {
+	p, began := n.process.Load(), time.Now()
+	if !p.Alive() {
+		return nil // Another fault has it.
+	}
+	var stopErr error
+	if !p.Stop(syscall.SIGTERM, stopPatience) {
+		stopErr = fmt.Errorf("%s ignored SIGTERM for %v and was killed", n.name(), stopPatience)
+	}
+	stopped := time.Now()
+	err := n.start(ctx)
+	n.host.Log.Info(n.name()+" has restarted", "stopped_in", stopped.Sub(began).Round(time.Millisecond), "ready_in", time.Since(stopped).Round(time.Millisecond))
+	return errors.Join(stopErr, err)
 }
 
 // prober ignores proxy settings, and keeps no connection to a node that may be killed.

@@ -13,6 +13,9 @@ import (
 	"github.com/freshet/freshet/internal/lab/workload"
 )
 
+// hostFaults are the kinds that hosts can run with any keys.
+var hostFaults = slices.Concat(memberFaults, []workload.Kind{workload.PrimaryCrash, workload.ZoneLoss, workload.AllNodesKill, workload.AllNodesRestart})
+
 // Plan is all that the machines of a run agree on beforehand.
 type Plan struct {
 	Run report.Run
@@ -49,10 +52,9 @@ func (p *Plan) checkFault(f workload.Fault, earlier []workload.Fault) error {
 	switch {
 	case f.Do == workload.ZoneLoss && p.Zones() < max(membersPerShard, int(f.Zone)+1):
 		return fmt.Errorf("needs %d zones; list a host of each under etcd", max(membersPerShard, int(f.Zone)+1))
-	case f.Do == workload.ZoneLoss, f.Do == workload.PrimaryCrash:
-	case slices.Contains(memberFaults, f.Do), f.Do == workload.NodeKill && f.Node != workload.Hottest:
+	case slices.Contains(hostFaults, f.Do), f.Do == workload.NodeKill && f.Node != workload.Hottest:
 	default:
-		return fmt.Errorf("needs a sandbox; several machines can run %v, node_kill of a numbered node, primary_crash and zone_loss", memberFaults)
+		return fmt.Errorf("needs a sandbox; several machines can run %v, and node_kill of a numbered node", hostFaults)
 	}
 	for shard := range p.Run.Shards {
 		_, struck := p.lostMember(f, shard)

@@ -78,6 +78,19 @@ func TestAFaultThatHostsCannotRunIsRefusedBeforehand(t *testing.T) {
 	}
 }
 
+func TestEachHostRestartsItsOwnNodes(t *testing.T) {
+	p, err := plan(t, fullSize(t), "tramline-real-restart.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, want := range map[string]int{"cache7": 1, "db7a": 0} {
+		h := &Host{Plan: p, Name: name}
+		if h.layOut(); len(h.parts(p.timetable[0])) != want {
+			t.Errorf("%s has %d parts in the restart, want %d", name, len(h.parts(p.timetable[0])), want)
+		}
+	}
+}
+
 func TestMistakesInTheClusterAreNamed(t *testing.T) {
 	t.Setenv(SecretVar, "short")
 	for text, want := range map[string]string{

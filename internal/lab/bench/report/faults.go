@@ -25,6 +25,8 @@ type FaultCost struct {
 	Refused float64 `json:"refused"`
 	// RefusedKeys is Refused as a count.
 	RefusedKeys int64 `json:"refused_keys"`
+	// RefusedBeyondOutage is Refused in seconds of traffic, less the time for which the fault keeps every node down.
+	RefusedBeyondOutage float64 `json:"refused_beyond_outage_s"`
 	// LostElsewhere is Lost for the other shards.
 	LostElsewhere float64 `json:"others_lost_s"`
 	// LostWhenCalm is what as long a time loses with no fault.
@@ -57,7 +59,7 @@ func (res *Result) costFaults(w *workload.Workload) {
 			} else if run.Started > f.At+startSlack {
 				res.fail("%s at %g s started only at %.1f s", f, f.At, run.Started)
 			}
-			if f.Do == workload.BulkTxn {
+			if f.Do == workload.BulkTxn || f.Do == workload.AllNodesRestart {
 				end = max(end, run.Ended)
 			}
 		}
@@ -66,6 +68,14 @@ func (res *Result) costFaults(w *workload.Workload) {
 		}
 		res.Faults = append(res.Faults, r.cost(f, end.Duration(), w.Duration.Duration()))
 	}
+}
+
+// outage is how long a fault leaves no node running. A restart has none: a node's stop and start are its own doing.
+func outage(f workload.Fault) workload.Seconds {
+	if f.Do == workload.AllNodesKill {
+		return f.For
+	}
+	return 0
 }
 
 func (r *Record) cost(f workload.Fault, faultEnd, runEnd time.Duration) FaultCost {
@@ -81,8 +91,9 @@ func (r *Record) cost(f workload.Fault, faultEnd, runEnd time.Duration) FaultCos
 	c := r.Traffic.Sum(affected, from, to)
 	return FaultCost{
 		Fault: f, Lost: lost(c), Refused: ratio(c.Refused, c.Asked), RefusedKeys: c.Refused,
-		LostElsewhere: lost(r.Traffic.Sum(func(shard int) bool { return !affected(shard) }, from, to)),
-		OriginRise:    originShare(from, to) - originShare(from-5*time.Second, from),
-		Recovery:      r.warmAfter(involved, faultEnd, runEnd), until: to,
+		RefusedBeyondOutage: max(0, ratio(c.Refused, c.Asked)*(to-from).Seconds()-float64(outage(f))),
+		LostElsewhere:       lost(r.Traffic.Sum(func(shard int) bool { return !affected(shard) }, from, to)),
+		OriginRise:          originShare(from, to) - originShare(from-5*time.Second, from),
+		Recovery:            r.warmAfter(involved, faultEnd, runEnd), until: to,
 	}
 }

@@ -70,6 +70,22 @@ func TestLostSecondsCountOnlyTheFaultsShardsAndWindow(t *testing.T) {
 	}
 }
 
+func TestOnlyTheTimeThatNodesAreKeptDownIsTakenOffTheRefusals(t *testing.T) {
+	for fault, want := range map[string]float64{"all_nodes_kill, for_s: 2": 1, "all_nodes_restart": 4} {
+		r := record(t, ", faults: [{at_s: 5, do: "+fault+"}]", func(due time.Duration, _ int) time.Duration {
+			// The last second lies within the restart's aftermath, which begins when the nodes are ready.
+			if slices.Contains([]time.Duration{5, 6, 7, 18}, due/time.Second) {
+				return report.Unanswered
+			}
+			return ms
+		})
+		r.Faults = []report.FaultRun{{Started: 5, Ended: 9}}
+		if got := judge(t, r).Faults[0].RefusedBeyondOutage; math.Abs(got-want) > 1e-9 {
+			t.Errorf("%s: %g s were refused beyond the outage, want %g", fault, got, want)
+		}
+	}
+}
+
 func TestTheCalmStretchLeavesOutTheColdStartAndEachFault(t *testing.T) {
 	// The fault's cost is counted from 6 s to 19 s, which touches three periods of six.
 	r := record(t, ", faults: [{at_s: 6, do: replica_loss, shard: 1, for_s: 3}]", func(due time.Duration, _ int) time.Duration {

@@ -8,6 +8,8 @@ import (
 	"os"
 	"slices"
 	"strings"
+
+	"github.com/freshet/freshet/internal/lab/workload"
 )
 
 // String returns the verdict in a few lines.
@@ -73,6 +75,9 @@ func (res *Result) String() string {
 	}
 	for _, f := range res.worstFaults(12) {
 		line("fault", "%s at %g s: %.3f s lost, %.2f%% refused, origin reads %+.2f%%", f.Fault, f.At, f.Lost, 100*f.Refused, 100*f.OriginRise)
+		if f.Do == workload.AllNodesRestart || f.Do == workload.AllNodesKill {
+			line("", "%.2f s of traffic refused, beyond an outage of %g s", f.RefusedBeyondOutage, outage(f.Fault))
+		}
 	}
 	if f := res.Findings; f.LostRows+f.ToldLost > 0 {
 		line("failovers", "the store lost writes of %d rows, and %d sessions got LOST", f.LostRows, f.ToldLost)
