@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 	"testing"
@@ -165,5 +166,33 @@ func TestWithoutTheInterlockAMemberThatRefusesNewConnectionsCountsAsSilent(t *te
 			t.Errorf("with interlock %q it proves: %t, and the problem is %q", interlock, s.proving(), s.problem(s.now))
 		}
 		s.passProving(t, true)
+	}
+}
+
+func TestALoneStandbyThatIsPromotedIsNamedAfterADialThatLeavesAtOnce(t *testing.T) {
+	for _, addressHasLeft := range []bool{false, true} {
+		s := newLone(t)
+		m := &s.samples[a]
+		m.Primary, m.Started, m.Booted = false, 9, 9
+		for range 100 {
+			s.tickUnreached(nil)
+		}
+		s.promote(a)
+		s.Probed(s.now, a, *m)
+		s.Step(s.now)
+		if s.written != nil && s.written.History.Equal(m.History) {
+			t.Fatal("it is named on an old connection's answer")
+		}
+		if s.dials[a] != s.now {
+			t.Fatal("no dial leaves with that answer")
+		}
+		if addressHasLeft {
+			s.dialsReach = 77
+		}
+		s.Redialed(s.now, a, s.now, cmp.Or(s.dialsReach, m.Booted), nil)
+		s.Step(s.now)
+		if named := s.written != nil && s.written.History.Equal(m.History); named == addressHasLeft {
+			t.Errorf("the address has left: %t, and it is named: %t", addressHasLeft, named)
+		}
 	}
 }

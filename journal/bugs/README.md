@@ -94,7 +94,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [L311](L311.md): A table's second name served the rows that a move had left behind
 - [late-currency](late-currency.md): A change of a role's or the database's `lc_monetary` went unnoticed
 - [left-address](left-address.md): A server that a lone `url` had left was admitted
-- [left-standby](left-standby.md): A server that its lone address has just left can be admitted (open)
+- [left-standby](left-standby.md): A server that its lone address has just left could be admitted
 - [left-unlisted](left-unlisted.md): An ordinary new partition left its table read from the database for good
 - [local-clock-first](local-clock-first.md): A local read that paused could miss its session's write
 - [login-trigger](login-trigger.md): A login trigger changed streamed rows, or kept Freshet out

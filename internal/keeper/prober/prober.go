@@ -135,6 +135,7 @@ func (pr *Prober) Probed(now clock.Instant, member int, sample *origin.Sample) (
 		pr.forkedAt = now
 		pr.UrgeRound(now)
 	}
+	p.address.noteNaming(now, pr.ledger.Leadership.AwaitsDial(member))
 	if pr.ledger.Leadership.IsPrimary(member) && sample.OldestWriter != pr.writer.XID {
 		pr.writer = Writer{sample.OldestWriter, now}
 	}

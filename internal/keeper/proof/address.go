@@ -35,3 +35,16 @@ func (l *Leadership) Address() (Address, bool) {
 	successorTakesWrites := m.takesWrites() && m.History.Descends(l.record.History)
 	return address, m.leads(l.record.History) || successorTakesWrites
 }
+
+// AwaitsDial reports whether a primary may be named only once a new connection has found it as a primary. That concerns an
+// address which stands for whichever server leads: a shard's only one, or the one that is named already.
+//
+//  1. A restarts as a standby, and this keeper connects to it. B is promoted, and takes the address.
+//  2. A follows B, and is then split off. It still answers this keeper.
+//
+// An operator's order names one of several members by itself, so that it works while new connections fail.
+func (l *Leadership) AwaitsDial(i int) bool {
+	m := &l.members[i]
+	mayMove := len(l.members) == 1 || (i == l.named() && !l.record.Ordered)
+	return mayMove && m.Primary && i != l.NamedPrimary() && !m.reachedSince(l.record.namedAt)
+}

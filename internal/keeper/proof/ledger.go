@@ -94,6 +94,7 @@ func (l *Ledger) replaceAnswer(i int, sent, received clock.Instant, sample *orig
 	if m.Sent == 0 || m.Started != sample.Started {
 		m.suspect(received)
 		m.firstAsked, m.firstHeard, m.addressAt, m.descent = sent, received, sent, m.descent.restarted()
+		m.firstPrimary = sample.Primary
 		m.divergence, m.supply = divergence{astray: m.divergence.astray, restarted: true}, supply{}
 	}
 	m.learnSupply(received, l.Leadership.gainedBy(i, sample), sample)

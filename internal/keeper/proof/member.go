@@ -16,6 +16,8 @@ type Member struct {
 	Received clock.Instant
 	// firstHeard is when the server first answered since it started, and firstAsked when that probe left.
 	firstAsked, firstHeard clock.Instant
+	// firstPrimary says that it was a primary in that answer.
+	firstPrimary bool
 	// silentSince is when it was found silent, or zero if it has answered since.
 	silentSince clock.Instant
 	// outOfReach says that a probe has failed or been overdue since its last answer.
@@ -77,13 +79,14 @@ func (m *Member) promotedInThisRun() bool {
 }
 
 // reachedSince reports whether a connection that was made since an instant has led to the server that gave the member's last
-// answer. An older one may be to a server that the address has left.
+// answer, and found it in its present role. An older one may be to a server that the address has left.
 func (m *Member) reachedSince(at clock.Instant) bool {
 	var expected origin.ServerTime
 	if m.Primary {
 		expected = m.Booted
 	}
-	return m.firstAsked >= at || (m.dialed >= at && m.reached == expected)
+	byFirstAnswer := m.firstAsked >= at && m.firstPrimary == m.Primary
+	return byFirstAnswer || (m.dialed >= at && m.reached == expected)
 }
 
 // transacted reports whether the member's next answer shows a transaction as ended that its last did not.

@@ -79,7 +79,7 @@ func (n namer) candidate(formerLists [][]string) int {
 		omitted := slices.ContainsFunc(formerLists, func(list []string) bool { return !slices.Contains(list, n.servers[i]) })
 		answersAsPrimary := m.Primary && n.Leadership.current(i)
 		inEveryList := !omitted || flaw.On(flaw.Lists)
-		if !answersAsPrimary || !inEveryList || !n.mayName(i) {
+		if !answersAsPrimary || !inEveryList || n.Leadership.AwaitsDial(i) || !n.mayName(i) {
 			continue
 		}
 		if best < 0 || m.History.Timeline > n.members[best].History.Timeline {
@@ -153,14 +153,7 @@ func (n namer) leadsAlone(i int) bool {
 func (n namer) allCurrent() bool { return n.count(n.Leadership.current) == n.inService() }
 
 // succeeds reports whether a primary has been promoted from the record's history, or supplants the named member.
-// At the named address, a connection from before the naming shows neither:
-//
-//  1. A restarts as a standby, and this keeper connects to it. B is promoted, takes the address, and is named by the other.
-//  2. A follows B, and is then split off. It still answers this keeper.
 func (n namer) succeeds(i int) bool {
-	if i == n.Leadership.named() && !n.members[i].reachedSince(n.Leadership.record.namedAt) {
-		return false
-	}
 	promoted := n.members[i].History.Descends(n.Leadership.record.History) && !n.Leadership.hasLost(i)
 	return promoted || n.supplants(i)
 }

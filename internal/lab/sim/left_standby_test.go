@@ -3,7 +3,6 @@ package sim
 import (
 	"testing"
 
-	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
 )
@@ -39,5 +38,5 @@ var promotedAfterItsAddressLeft = Scenario{"a server is promoted after its addre
 
 func TestAServerThatItsAddressHasLeftIsNotAdmitted(t *testing.T) {
 	t.Parallel()
-	rarity{first: 1, seeds: 40, limit: 12}.check(t, "left-standby", promotedAfterItsAddressLeft, symptom{check.Interlock, "though no keeper may admit it"})
+	keepsPromises(t, promotedAfterItsAddressLeft, 100)
 }
