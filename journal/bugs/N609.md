@@ -16,7 +16,16 @@ The manual now advises `FCALL_RO get_many`, and warns of pipelines. No node can 
 ## Cost
 One node answers all keys of a call, and forwards those that it lacks.
 
-## Test
-`TestThreadsOfRedisPyGetTheirOwnRowsByGetMany`, in `test/clients`. `TestThreadsOfRedisPyGetTheirOwnRowsByAPipeline` is expected to fail.
+## The hang
+In one run of CI the script never ended, and used a whole core. It then left such a thread and exited with 0, which hid the hang from the test.
+The hang has the same cause, and showed against Valkey in 1 of 100 runs, with a thread spinning in the `recv` of redis-py's `can_read`:
 
-In one run of CI the pipeline's script never ended, and used a whole core, so a thread was presumably spinning inside redis-py. The script now leaves such a thread after 30 s. Under `get_many` that fails the test.
+1. Two threads take the connection that was released twice. Each sets its socket's timeout to 0, to look for stray data.
+2. One calls `recv`, which therefore does not poll. The other sets the timeout back to 1.5 s.
+3. `recv` fails with `EAGAIN`. Since the socket now has a timeout, CPython tries again, until data comes.
+
+Two threads that call `can_read(0)` on one idle socket, with no server at all, spun so at the eleventh try.
+
+## Test
+`TestThreadsOfRedisPyGetTheirOwnRowsAndEndInTheManualsSafeWays`, in `test/clients`, fails on a wrong row or a hang, under `get_many` or with a client for each thread.
+`TestThreadsOfRedisPyCanShareAPipelineToValkey` is expected to fail.

@@ -1,8 +1,9 @@
-"""Reads through one redis-py client from many threads, kills its only seed, and prints a wrong answer if there is one.
+"""Reads through redis-py from many threads, kills its only seed, and prints any wrong answer, and any thread that hangs.
 
-    python threads.py get_many|mget_nonatomic ADDRESS PID ROWS
+    python threads.py shared|own get_many|mget_nonatomic ADDRESS PID ROWS
 """
 
+import faulthandler
 import json
 import logging
 import os
@@ -15,11 +16,17 @@ from contextlib import suppress
 
 from redis.cluster import RedisCluster
 
-command, address, pid, count = sys.argv[1:]
+clients, command, address, pid, count = sys.argv[1:]
 logging.disable()
-cache = RedisCluster.from_url("redis://" + address, socket_timeout=1.5, socket_connect_timeout=0.5, dynamic_startup_nodes=False)
-read_many = cache.mget_nonatomic if command == "mget_nonatomic" else lambda keys: cache.fcall_ro("get_many", 0, "", *keys)[:-1]
 done = threading.Event()
+
+
+def connect():
+    return RedisCluster.from_url("redis://" + address, socket_timeout=1.5, socket_connect_timeout=0.5, dynamic_startup_nodes=False)
+
+
+def read_many(cache, keys):
+    return cache.mget_nonatomic(keys) if command == "mget_nonatomic" else cache.fcall_ro("get_many", 0, "", *keys)[:-1]
 
 
 def key_of(row):
@@ -27,13 +34,13 @@ def key_of(row):
         return json.loads(row)["status"]
 
 
-def read(size):
+def read(cache, size):
     """Returns how many calls were answered."""
     answered = 0
     while not done.wait(0.001):
         keys = [f"trips:{random.randint(1, int(count))}" for _ in range(size)]
         try:
-            rows = read_many(keys) if size > 1 else [cache.get(keys[0])]
+            rows = read_many(cache, keys) if size > 1 else [cache.get(keys[0])]
         except Exception:
             continue
         answered += 1
@@ -44,14 +51,15 @@ def read(size):
 
 
 pool = ThreadPoolExecutor(16)
-readers = [pool.submit(read, size) for size in [1, 8] * 8]
+caches = [connect()] * 16 if clients == "shared" else [connect() for _ in range(16)]
+readers = [pool.submit(read, cache, size) for cache, size in zip(caches, [1, 8] * 8)]
 done.wait(1)
 os.kill(int(pid), signal.SIGKILL)
 done.wait(6)
 done.set()
-if wait(readers, timeout=30).not_done:
-    # A pipeline's defect can leave a thread spinning inside redis-py, and an ordinary exit would wait for it.
-    sys.stdout.flush()
-    os._exit(0 if command == "mget_nonatomic" else 1)
+if hung := wait(readers, timeout=30).not_done:
+    print(f"{len(hung)} of the threads hang", flush=True)
+    faulthandler.dump_traceback()
+    os._exit(0)  # The caller judges what was printed. An ordinary exit would wait for those threads.
 if sum(reader.result() for reader in readers[1::2]) == 0:
     sys.exit("no multi-get was answered")

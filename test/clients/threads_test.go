@@ -8,25 +8,33 @@ import (
 	"github.com/freshet/freshet/internal/lab/knownbug"
 )
 
-// loseOnlySeed returns a wrong answer that threads of redis-py got, which read many keys by some command.
-func loseOnlySeed(t *testing.T, command string) error {
-	s := startSandbox(t, 4, "2")
-	if wrong := run(t, "python3", "threads.py", command, s.addrs[0], fmt.Sprint(s.pids[0]), fmt.Sprint(trips)); wrong != "" {
-		return errors.New(wrong)
+// loseOnlySeed returns a wrong answer or a hang that threads of redis-py met. The way is as threads.py spells it.
+func loseOnlySeed(t *testing.T, addr string, pid int, way ...string) error {
+	args := append(append([]string{"threads.py"}, way...), addr, fmt.Sprint(pid), fmt.Sprint(trips))
+	if trouble := run(t, "python3", args...); trouble != "" {
+		return errors.New(trouble)
 	}
 	return nil
 }
 
-func TestThreadsOfRedisPyGetTheirOwnRowsByGetMany(t *testing.T) {
+func TestThreadsOfRedisPyGetTheirOwnRowsAndEndInTheManualsSafeWays(t *testing.T) {
 	t.Parallel()
-	if err := loseOnlySeed(t, "get_many"); err != nil {
-		t.Error(err)
+	for _, way := range [][]string{{"shared", "get_many"}, {"own", "mget_nonatomic"}} {
+		t.Run(way[1], func(t *testing.T) {
+			t.Parallel()
+			s := startSandbox(t, 4, "2")
+			if err := loseOnlySeed(t, s.addrs[0], s.pids[0], way...); err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }
 
-func TestThreadsOfRedisPyGetTheirOwnRowsByAPipeline(t *testing.T) {
+// No Freshet runs here, which shows that the defect is redis-py's.
+func TestThreadsOfRedisPyCanShareAPipelineToValkey(t *testing.T) {
 	t.Parallel()
 	knownbug.Assumed(t, "N609", knownbug.Provoke(t, func(t *testing.T) error {
-		return loseOnlySeed(t, "mget_nonatomic")
+		addr, pid := startValkeyCluster(t, 4)
+		return loseOnlySeed(t, addr, pid, "shared", "mget_nonatomic")
 	}))
 }
