@@ -1,11 +1,11 @@
 // Measures what a read costs this process, beside ioredis from Valkey, and what a lost node costs.
 //
 //   node --import tsx bench/main.ts cpu VALKEY_SERVER
-//   node --import tsx bench/main.ts faults COPIES
+//   node --import tsx bench/main.ts faults COPIES [FAULT...]
 import { setTimeout } from "node:timers/promises";
 import { Redis } from "ioredis";
 import type { Cache } from "../src/index.js";
-import { eventually, retried, Sandbox } from "../test/sandbox.js";
+import { eventually, freeAddr, retried, Sandbox } from "../test/sandbox.js";
 
 const ROWS = 2000;
 const box = new Sandbox();
@@ -27,7 +27,7 @@ async function check(read: Read, id: number): Promise<void> {
 
 /** Returns the microseconds of CPU for each read. */
 async function cost(read: Read, callers: number, pauseMs: number): Promise<number> {
-  const [before, end] = [process.cpuUsage(), performance.now() + 1500];
+  const [before, end] = [process.cpuUsage(), performance.now() + 800];
   let reads = 0;
   const call = async () => {
     for (; performance.now() < end; reads++) {
@@ -44,7 +44,7 @@ async function cpu(valkeyServer: string): Promise<void> {
   await box.start("--shards", "1", "--nodes", "3");
   const cache = await box.connect();
   const rows = await fill(cache);
-  const port = Number(process.env.VALKEY_PORT ?? 6390);
+  const port = Number((await freeAddr()).split(":")[1]);
   box.spawn(valkeyServer, "--port", String(port), "--bind", "127.0.0.1", "--save", "", "--dir", box.dir);
   const [plain, batching] = [false, true].map((enableAutoPipelining) => new Redis(port, "127.0.0.1", { enableAutoPipelining }).on("error", () => undefined)) as [Redis, Redis];
   box.defer(() => [plain, batching].forEach((redis) => redis.disconnect()));
@@ -89,18 +89,34 @@ async function lostSeconds(read: Read, during: () => Promise<unknown>): Promise<
   return `${((late + failed) / PER_MS / 1000).toFixed(3)} s lost of ${(reads.length / PER_MS / 1000).toFixed(0)}, ${failed} failed`;
 }
 
-async function faults(copies: string): Promise<void> {
+const FAULTS: Record<string, string> = {
+  none: "",
+  frozen: "node_pause, for_s: 5",
+  killed: "node_kill, for_s: 5",
+  slow: "node_throttle, for_s: 12, share: 0.1",
+  cut: "node_partition, from: [store, nodes, coordinator], for_s: 5",
+  restarted: "node_restart",
+};
+
+/** Counts lost reads from each fault until 10 s after its end. Each strikes the node that a new client prefers. */
+async function faults(copies: string, chosen: string[]): Promise<void> {
   await box.start("--shards", "1", "--nodes", "3", "--zones", "3", "--copies", copies);
-  const cache = await box.connect({ zone: "z0", timeoutMs: 1000 });
-  await fill(cache);
-  const read: Read = (id) => cache.get(`trips:${id}`);
-  await eventually("reads work", () => check(read, 1).then(() => true, () => false));
-  await lostSeconds(read, () => setTimeout(5000));
-  console.log(`no fault: ${await lostSeconds(read, () => setTimeout(15_000))}`);
-  for (const fault of ["node_pause, for_s: 5", "node_kill, for_s: 5", "node_partition, from: [store, nodes, coordinator], for_s: 5", "node_restart"]) {
-    console.log(`${fault}: ${await lostSeconds(read, () => box.fault(`{node: 0, do: ${fault}}`).then(() => setTimeout(10_000)))}`);
+  await fill(await box.connect());
+  for (const name of chosen.length > 0 ? chosen : Object.keys(FAULTS)) {
+    const fault = FAULTS[name];
+    if (fault === undefined) throw new Error(`the faults are ${Object.keys(FAULTS).join(", ")}`);
+    const cache = await box.connect({ zone: "z0", timeoutMs: 1000 });
+    const read: Read = (id) => cache.get(`trips:${id}`);
+    await eventually("reads work", () => check(read, 1).then(() => true, () => false));
+    await lostSeconds(read, () => setTimeout(2000));
+    const strike = async () => {
+      if (fault) await box.fault(`{node: 0, do: ${fault}}`);
+      await setTimeout(10_000);
+    };
+    console.log(`${name}: ${await lostSeconds(read, strike)}`);
+    cache.close();
   }
 }
 
-const [what, argument] = process.argv.slice(2);
-await (what === "cpu" ? cpu(argument ?? "valkey-server") : faults(argument ?? "all")).finally(() => box.close());
+const [what, argument, ...rest] = process.argv.slice(2);
+await (what === "cpu" ? cpu(argument ?? "valkey-server") : faults(argument ?? "all", rest)).finally(() => box.close());

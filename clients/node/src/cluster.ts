@@ -79,7 +79,7 @@ export class Cluster<Call extends Get> {
     let best: Link<Call> | undefined;
     for (const { link, holding } of this.nodes) {
       if ((slot !== undefined && !holds(holding, slot)) || tried?.includes(link)) continue;
-      const shunned = link.draining || now < link.shunnedUntil;
+      const shunned = link.draining || now < link.probation.until;
       if (!link.silent && !shunned) return link;
       const health = link.silent ? Health.Silent : Health.Shunned;
       if (health <= worst && (!best || (best.silent && !link.silent))) best = link;

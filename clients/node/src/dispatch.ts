@@ -19,7 +19,6 @@ const OPINION_COST = 10;
 const MAX_BUDGET = 1000 * OPINION_COST;
 /** A node that is cut off from its peers holds or refuses reads which others answer at once. It is then shunned. */
 const SHUN_AFTER_STALLS = 16;
-const SHUN_MS = 500;
 
 export interface Request extends Get {
   /** By performance.now(). */
@@ -150,6 +149,7 @@ export class Dispatcher {
     if (answer.status === Status.Elsewhere || (hasRow && clockStood)) return this.moveOn(link, attempt);
     if (attempt.heldSince !== undefined) link.stalls = Math.max(link.stalls - 1, 0);
     else if (call.doubted && call.doubted !== link) this.blame(call.doubted);
+    if (call.tried) for (const left of call.tried) left.overtaken ||= left.silent;
     this.end(call);
     call.request.answered(answer, link.bytea);
   }
@@ -158,7 +158,7 @@ export class Dispatcher {
     this.budget += OPINION_COST; // The second opinion helped.
     if (++link.stalls < SHUN_AFTER_STALLS) return;
     link.stalls = 0;
-    link.shunnedUntil = performance.now() + SHUN_MS;
+    link.probation.impose(performance.now());
   }
 
   private end(call: Call): void {

@@ -1,6 +1,7 @@
 import net from "node:net";
 import { performance } from "node:perf_hooks";
 import tls from "node:tls";
+import { Probation } from "./probation.js";
 import { byteaColumns, type ColumnType } from "./rows.js";
 import { Skew } from "./skew.js";
 import { type Answer, type Get, greeting, type Holding, Inbox, Kind, Outbox, parseAnswer, parseHolding } from "./wire.js";
@@ -8,6 +9,8 @@ import { type Answer, type Get, greeting, type Holding, Inbox, Kind, Outbox, par
 const DIAL_MS = 5000;
 /** A node is silent once it has owed a reply for this long, and three usual round trips. */
 const PATIENCE_MS = 3;
+/** A silence of this many patiences would have made reads late. */
+const LAPSE = 3;
 const MAX_USUAL_MS = 100;
 const HANG_UP_MS = 3000;
 const MAX_WAIT_MS = 3000;
@@ -60,9 +63,11 @@ export class Link<Call extends Get> {
   skew = new Skew();
   silent = false;
   draining = false;
-  /** How many more of the reads that it held or refused another node has answered, and until when it is avoided for that. */
+  /** How many more of the reads that it held or refused another node has answered. */
   stalls = 0;
-  shunnedUntil = 0;
+  /** Another node has answered one of its reads during this silence, so neither this process nor its network is to blame. */
+  overtaken = false;
+  readonly probation = new Probation();
 
   private readonly socket: net.Socket;
   private readonly outbox: Outbox;
@@ -123,6 +128,8 @@ export class Link<Call extends Get> {
   judge(polledAfter: number): void {
     const quiet = polledAfter - this.quietSince;
     this.silent ||= quiet > this.patienceMs;
+    const suspect = this.overtaken || polledAfter < this.probation.until;
+    if (suspect && quiet > LAPSE * this.patienceMs) this.probation.impose(polledAfter);
     if (quiet > HANG_UP_MS) this.close(new Error("it has stopped answering"));
   }
 
@@ -147,11 +154,11 @@ export class Link<Call extends Get> {
 
   private receive(data: Buffer): boolean {
     const now = performance.now();
-    if (this.quietSince < now) {
-      // A stall must not make the next hedge late, so it counts only up to a limit.
+    if (this.quietSince < now && now >= this.probation.until) {
+      // A stall must not make the next hedge late, so it counts only up to a limit, and not at all on probation.
       this.usualMs += (Math.min(now - this.quietSince, 2 * this.patienceMs, MAX_USUAL_MS) - this.usualMs) / 16;
     }
-    this.silent = false;
+    this.silent = this.overtaken = false;
     try {
       this.inbox.push(this.reply === undefined ? data : this.afterReply(data));
     } catch (error) {

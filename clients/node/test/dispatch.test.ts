@@ -56,6 +56,15 @@ test("new reads avoid a frozen node", async (t) => {
   assert.deepEqual([...near.sockets].map(({ destroyed }) => destroyed), [false], "that must not wait for a hang-up");
 });
 
+test("a slow node gets only pings, until it is prompt again", async (t) => {
+  const { near, cache } = await pair(t);
+  [near.delayMs, near.asked.length] = [250, 0];
+  await eventually("it has been late often", async () => (await cache.get("t:1")) && near.delays >= 10);
+  assert.ok(near.asked.length < 5, `it was asked ${near.asked.length} times`);
+  near.delayMs = 0;
+  await eventually("it is read again", async () => (await cache.get("t:1"))?.from === "near");
+});
+
 test("a refusal has its reason, and is asked of each node once", async (t) => {
   const { near, far, cache } = await pair(t);
   near.reply = far.reply = () => ({ status: Status.Refused, text: "shard 3 is at its limit" });

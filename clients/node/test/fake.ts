@@ -23,6 +23,9 @@ export class FakeNode {
   reply: (asked: Asked) => Reply = () => ({ status: Status.Found, text: JSON.stringify({ from: this.zone }) });
   lastWasBackground = false;
   frozen = false;
+  /** How late it replies, and how often it has been late. */
+  delayMs = 0;
+  delays = 0;
   lostMs = 0;
   cluster = "1";
   addr = "";
@@ -31,7 +34,7 @@ export class FakeNode {
   constructor(readonly zone: string) {}
 
   async start(t: TestContext): Promise<this> {
-    const server = net.createServer((socket) => this.serve(socket)).listen(0, "127.0.0.1");
+    const server = net.createServer({ noDelay: true }, (socket) => this.serve(socket)).listen(0, "127.0.0.1");
     await once(server, "listening");
     this.addr = `127.0.0.1:${(server.address() as net.AddressInfo).port}`;
     t.after(() => {
@@ -54,7 +57,10 @@ export class FakeNode {
       clock.writeBigInt64LE(BigInt(Math.round((performance.now() + 1e6 - this.lostMs) * 1e6)));
       if (first) clock.writeBigInt64LE(BigInt(Date.now()) * 1_000_000n, 8);
       first = false;
-      socket.write(Buffer.concat([frame(Kind.Clock, clock), kind === Kind.Ping ? frame(Kind.Pong) : this.answer(data.subarray(start, end))]));
+      const reply = Buffer.concat([frame(Kind.Clock, clock), kind === Kind.Ping ? frame(Kind.Pong) : this.answer(data.subarray(start, end))]);
+      if (this.delayMs === 0) return void socket.write(reply);
+      this.delays++;
+      setTimeout(() => socket.write(reply), this.delayMs);
     });
     socket.once("data", () => {
       const ranges = Buffer.alloc(128, 255).toString("base64");

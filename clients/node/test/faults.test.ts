@@ -1,10 +1,9 @@
 import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
-import net from "node:net";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { type Cache, FreshetError } from "../src/index.js";
-import { eventually, freshet, PUT, retried, run, Sandbox, statusOf } from "./sandbox.js";
+import { eventually, freeAddr, freshet, PUT, retried, run, Sandbox, statusOf } from "./sandbox.js";
 
 async function sandbox(t: TestContext, ...flags: string[]): Promise<Sandbox> {
   const box = new Sandbox();
@@ -67,14 +66,6 @@ test("a write that a failover undoes is reported once", async (t) => {
     assert.equal(await statusOf(cache, 1), "kept");
   });
 });
-
-async function freeAddr(): Promise<string> {
-  const server = net.createServer();
-  await new Promise<void>((listening) => server.listen(0, "127.0.0.1", listening));
-  const { port } = server.address() as net.AddressInfo;
-  await new Promise((closed) => server.close(closed));
-  return `127.0.0.1:${port}`;
-}
 
 test("a node is read with TLS and a password, and not without", async (t) => {
   const box = await sandbox(t, "--nodes", "0", "--replicas", "0");

@@ -1,6 +1,7 @@
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import net from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout } from "node:timers/promises";
@@ -39,6 +40,14 @@ export async function stop(child: ChildProcess): Promise<void> {
   if (child.exitCode === null && child.signalCode === null && child.kill()) await once(child, "exit");
 }
 
+export async function freeAddr(): Promise<string> {
+  const server = net.createServer();
+  await new Promise<void>((listening) => server.listen(0, "127.0.0.1", listening));
+  const { port } = server.address() as net.AddressInfo;
+  await new Promise((closed) => server.close(closed));
+  return `127.0.0.1:${port}`;
+}
+
 interface Info {
   nodes: { name: string; addr: string; http: string; zone: string; pid: number }[];
   shards: { members: { name: string; dsn: string; tier_url: string; role: string }[] }[];
@@ -53,7 +62,7 @@ export class Sandbox {
 
   async start(...flags: string[]): Promise<void> {
     const files = ["--schema", path("schema.sql"), "--tables", path("tables.yaml")];
-    const child = this.spawn(freshet, "sandbox", "up", "--dir", this.dir, "--ports", "12000-29999", ...files, ...flags);
+    const child = this.spawn(freshet, "sandbox", "up", "--dir", this.dir, "--ports", process.env.FRESHET_PORTS ?? "12000-29999", ...files, ...flags);
     await eventually("the sandbox is up", () => {
       if (child.exitCode !== null) throw new Error(`the sandbox failed: ${this.log}`);
       return existsSync(this.infoFile);

@@ -1,24 +1,26 @@
 """Measures what a read costs this process, beside redis-py from Valkey, and what a lost node costs.
 
-PYTHONPATH=src:tests python bench/measure.py cpu VALKEY_SERVER
-PYTHONPATH=src:tests python bench/measure.py faults COPIES
+./check measure cpu
+./check measure faults COPIES [FAULT...]
 """
 
 import asyncio
 import json
-import os
+import multiprocessing
 import random
-import signal
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
+from itertools import chain, count, starmap
+from math import inf
+from multiprocessing.synchronize import Barrier, Event
 from statistics import median
 from typing import Any
 
 import freshet
-from sandbox import Sandbox, eventually, retried
+from sandbox import PATIENCE, Sandbox, eventually, free_addr, retried
 
 ROWS = 2000
 ROUNDS = 5
@@ -75,13 +77,13 @@ async def async_cost(read: Read, callers: int, pause: float, scope: Callable[[],
     return (time.process_time() - before) / reads * 1e6
 
 
-def cpu(valkey_server: str) -> None:
+def cpu() -> None:
     import redis.asyncio
 
     with Sandbox("--shards", "1", "--nodes", "3") as box, asyncio.Runner() as runner:
         cache = box.connect()
-        port = os.environ.get("VALKEY_PORT", "6390")
-        box.spawn(valkey_server, "--port", port, "--bind", "127.0.0.1", "--save", "", "--dir", box.dir)
+        port = free_addr().partition(":")[2]
+        box.spawn("valkey-server", "--port", port, "--bind", "127.0.0.1", "--save", "", "--dir", box.dir)
         eventually("Valkey listens", lambda: "Ready to accept" in box.log)
         url = f"redis://127.0.0.1:{port}"
         valkey: Any = redis.Redis.from_url(url)
@@ -110,54 +112,98 @@ def cpu(valkey_server: str) -> None:
                 )
 
 
-async def lost_seconds(read: Read, fault: Callable[[], object]) -> tuple[float, float]:
-    """Offers reads at a steady rate around a fault. Those with no answer within 10 ms are lost.
+RATE = 1000
+LATE = 0.01
+FAULTS = {
+    "none": None,
+    "frozen": "{do: node_pause, node: 0, for_s: 5}",
+    "killed": "{do: node_kill, node: 0, for_s: 5}",
+    "slow": "{do: node_throttle, node: 0, for_s: 12, share: 0.1}",
+}
 
-    It also returns how much of that was late before it was sent, as when a busy machine stalls this process.
-    """
-    rate, seconds, began = 1000, 5, time.monotonic()
 
-    async def is_late(due: float) -> bool:
-        trip = random_id()
+def schedule(began: float, first: int, step: int, done: Event) -> Iterator[tuple[float, int]]:
+    """Gives the time at which each of one caller's reads is due, and its trip."""
+    for number in count(first, step):
+        if done.is_set():
+            return
+        yield began + number / RATE, random_id()
+
+
+def waits_of_threads(cache: freshet.Cache, done: Event) -> list[float]:
+    began, callers = time.monotonic(), 16
+
+    def wait_of(due: float, trip: int) -> float:
+        time.sleep(max(due - time.monotonic(), 0))
         with suppress(freshet.FreshetError):
-            assert (await read(f"trips:{trip}"))["id"] == trip
-            return time.monotonic() - due > 0.01
-        return True
+            assert (cache.get(f"trips:{trip}") or {})["id"] == trip
+            return time.monotonic() - due
+        return inf
 
-    reads, stalled = [], 0
-    for number in range(rate * seconds):
-        due = began + number / rate
-        await asyncio.sleep(due - time.monotonic())
-        stalled += time.monotonic() - due > 0.01
-        if number == rate // 2:
-            fault()
-        reads.append(asyncio.create_task(is_late(due)))
-    return sum(await asyncio.gather(*reads)) / rate, stalled / rate
+    def call(first: int) -> list[float]:
+        return list(starmap(wait_of, schedule(began, first, callers, done)))
+
+    with ThreadPoolExecutor(callers) as threads:
+        return list(chain.from_iterable(threads.map(call, range(callers))))
 
 
-def faults(copies: str) -> None:
+async def waits_of_tasks(cache: freshet.Cache, done: Event) -> list[float]:
+    waits = []
+
+    async def read(due: float, trip: int) -> None:
+        try:
+            assert (await cache.aget(f"trips:{trip}") or {})["id"] == trip
+            waits.append(time.monotonic() - due)
+        except freshet.FreshetError:
+            waits.append(inf)
+
+    async with asyncio.TaskGroup() as tasks:
+        for due, trip in schedule(time.monotonic(), 0, 1, done):
+            await asyncio.sleep(due - time.monotonic())
+            tasks.create_task(read(due, trip))
+    return waits
+
+
+def offer_reads(kind: str, addrs: list[str], fault: str, ready: Barrier, done: Event) -> None:
+    """Is one application, which prefers the node that is struck. A read with no answer within 10 ms is lost."""
+    with freshet.connect(addrs, zone="z0") as cache:
+        ready.wait()
+        waits = waits_of_threads(cache, done) if kind == "threads" else asyncio.run(waits_of_tasks(cache, done))
+    lost = sum(wait > LATE for wait in waits) / RATE
+    print(f"{fault}, {kind}: lost_s {lost:.3f} of {len(waits) / RATE:.0f}, {waits.count(inf)} failed", flush=True)
+
+
+def faults(copies: str, *chosen: str) -> None:
+    """Counts lost reads from just before each fault until 10 s after its end."""
+    processes = multiprocessing.get_context("spawn")
     with Sandbox("--shards", "1", "--nodes", "3", "--zones", "3", "--copies", copies) as box:
-        caches = [box.connect(zone=f"z{zone}", timeout=1) for zone in range(3)]
         keys = list(fill(box, box.connect()))
-        threads = box.enter_context(ThreadPoolExecutor(16))
-        readers: dict[str, Read] = {
-            "tasks": caches[0].aget,
-            "threads": lambda key: asyncio.wrap_future(threads.submit(caches[0].get, key)),
-        }
-        for name, read in readers.items():
-            for fault in [signal.SIGCONT, signal.SIGSTOP, signal.SIGKILL]:
-                for cache in caches:
+        for fault in chosen or FAULTS:
+            for zone in range(3):
+                with box.connect(zone=f"z{zone}") as cache:
                     retried(cache.get_many, keys)
-                pid = box.info["nodes"][0]["pid"]
-                lost, stalled = asyncio.run(lost_seconds(read, lambda: os.kill(pid, fault)))  # noqa: B023
-                what = "no fault" if fault == signal.SIGCONT else fault.name
-                print(f"{name}, {what}: lost_s {lost:.3f}, of which {stalled:.3f} before sending")
-                if fault == signal.SIGSTOP:
-                    os.kill(pid, signal.SIGCONT)
-                elif fault == signal.SIGKILL:
-                    box.fault("{do: node_restart, node: 0}")
-                time.sleep(4)
+            ready, done = processes.Barrier(3), processes.Event()
+            terms = ([node["addr"] for node in box.info["nodes"]], fault, ready, done)
+            apps = [processes.Process(target=offer_reads, args=(kind, *terms)) for kind in ("threads", "tasks")]
+            try:
+                for app in apps:
+                    app.start()
+                ready.wait(PATIENCE)
+                time.sleep(0.5)
+                if yaml := FAULTS[fault]:
+                    box.fault(yaml)
+                time.sleep(10)
+            finally:
+                done.set()
+            for app in apps:
+                app.join()
+                assert app.exitcode == 0
 
 
 if __name__ == "__main__":
-    {"cpu": cpu, "faults": faults}[sys.argv[1]](sys.argv[2])
+    if sys.argv[1:] == ["cpu"]:
+        cpu()
+    elif sys.argv[2:] and sys.argv[1] == "faults" and FAULTS.keys() >= set(sys.argv[3:]):
+        faults(*sys.argv[2:])
+    else:
+        sys.exit(__doc__)

@@ -2,6 +2,7 @@
 
 import json
 import os
+import socket
 import subprocess
 import tempfile
 import time
@@ -62,6 +63,11 @@ async def astatus_of(cache: freshet.Cache, trip: int) -> str | None:
 def kinds(token: str) -> set[str]:
     """Says which of the strict part and a database's token a session holds."""
     return {"strict" if part.startswith("f1.65535.") else "token" for part in token.split(",") if part}
+
+
+def free_addr() -> str:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return f"127.0.0.1:{server.getsockname()[1]}"
 
 
 def stop(child: subprocess.Popen[bytes]) -> None:

@@ -33,6 +33,9 @@ class FakeNode:
     def __init__(self, zone: str) -> None:
         self.zone = zone
         self.reply: Reply = wire.FOUND
+        self.delay = 0.0
+        self.delays = 0
+        """How often it has replied late."""
         self.cluster = "1"
         self.clock = time.monotonic_ns
         self.packets: list[int] = []
@@ -70,6 +73,8 @@ class FakeNode:
                 wall = False
                 clock = frame(wire.CLOCK, struct.pack(f"<{len(clocks)}q", *clocks))
                 replies = [frame(wire.PONG) if kind == wire.PING else self._answer(body) for kind, body in frames]
+                self.delays += self.delay > 0
+                time.sleep(self.delay)
                 connection.sendall(clock + b"".join(replies))
 
     def _answer(self, get: bytes) -> bytes:
@@ -127,6 +132,14 @@ def test_a_silent_node_is_left_before_its_connection_is(pair: Pair, get: Get, mo
     monkeypatch.setattr("freshet._dispatch._HANG_UP", float("inf"))
     pair.near.reply = "freeze"
     assert get() == {"from": "far"}
+
+
+def test_a_slow_node_gets_only_pings_until_it_is_prompt_again(pair: Pair, get: Get) -> None:
+    pair.near.delay, pair.near.packets = 0.25, []
+    eventually("it has been late often", lambda: get() and pair.near.delays >= 10)
+    assert len(pair.near.packets) < 5
+    pair.near.delay = 0
+    eventually("it is read again", lambda: get() == {"from": "near"})
 
 
 def test_a_refusal_gives_its_reason(pair: Pair, get: Get) -> None:

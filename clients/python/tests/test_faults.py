@@ -2,7 +2,6 @@ import asyncio
 import json
 import os
 import signal
-import socket
 import ssl
 import subprocess
 import threading
@@ -12,7 +11,7 @@ from contextlib import suppress
 import pytest
 
 import freshet
-from sandbox import FRESHET, PUT, Sandbox, astatus_of, eventually, retried, status_of
+from sandbox import FRESHET, PUT, Sandbox, astatus_of, eventually, free_addr, retried, status_of
 
 
 @pytest.mark.parametrize("copies", ["2", "all"])
@@ -80,11 +79,6 @@ def test_a_write_that_a_failover_undoes_is_reported_once() -> None:
             with pytest.raises(freshet.WriteLostError):
                 eventually("the loss is reported", read_beside_a_wrong_key)
             assert status_of(cache, 1) == "kept"
-
-
-def free_addr() -> str:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return f"127.0.0.1:{server.getsockname()[1]}"
 
 
 def test_a_node_is_read_with_tls_and_a_password_and_not_without() -> None:

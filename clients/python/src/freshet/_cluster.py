@@ -94,7 +94,7 @@ class Cluster:
                 continue
             if link.silent:
                 best = best or (link if even_silent else None)
-            elif now >= link.shunned_until:
+            elif now >= link.probation.until:
                 return link
             elif not best or best.silent:
                 best = link

@@ -28,7 +28,6 @@ _OPINION_COST = 10
 _MAX_BUDGET = 1000 * _OPINION_COST
 _SHUN_AFTER_STALLS = 16
 """A node that is cut off from its peers holds or refuses reads which others answer at once. It is then shunned."""
-_SHUN = 0.5
 
 _LINK_FAILURES = (OSError, ValueError, LookupError, TypeError, struct.error)
 """What a broken connection or a malformed frame raises."""
@@ -107,6 +106,8 @@ class Dispatcher:
                 link.stalls = max(link.stalls - 1, 0)
             elif call.doubted and call.doubted is not link:
                 self._blame(call.doubted)
+            for left in call.tried:
+                left.overtaken |= left.silent
             self._end(call, Answer(status, token, text, link.tables))
 
     def _break(self, link: Link, error: BaseException) -> None:
@@ -161,7 +162,7 @@ class Dispatcher:
         link.stalls += 1
         if link.stalls >= _SHUN_AFTER_STALLS:
             link.stalls = 0
-            link.shunned_until = max(link.shunned_until, monotonic() + _SHUN)
+            link.probation.impose(monotonic())
 
     def _end(self, call: Call, outcome: Answer | FreshetError) -> None:
         if call.ended:
@@ -183,11 +184,10 @@ class Dispatcher:
 
     def _sweep(self, polled_after: float, now: float) -> None:
         for link in self.cluster.links:
-            quiet = polled_after - link.quiet_since
-            if quiet > _HANG_UP:
+            if polled_after - link.quiet_since > _HANG_UP:
                 self.cluster.drop(link, TimeoutError("it has stopped answering"))
-            elif quiet > link.patience:
-                link.silent = True
+            else:
+                link.judge(polled_after)
         self._retry_parked(polled_after, now)
         for link in self.cluster.links:
             for attempt in list(link.attempts.values()):

@@ -11,12 +11,15 @@ from typing import Protocol
 from . import _wire as wire
 from ._calls import Attempt, Call
 from ._errors import InvalidError
+from ._probation import Probation
 from ._rows import Tables, with_types
 from ._skew import Skew
 
 _DIAL = 5.0
 _PATIENCE = 0.003
 """A node is silent once it has owed a reply for this many seconds, and three usual round trips."""
+_LAPSE = 3
+"""A silence of this many patiences would have made reads late."""
 _MAX_USUAL = 0.1
 _MAX_WAIT_MS = 3000
 _MAX_REPLY_BYTES = 512
@@ -104,7 +107,9 @@ class Link:
         self.quiet_since = inf
         """Since when the node has owed a reply and sent nothing."""
         self.silent = False
-        self.shunned_until = 0.0
+        self.overtaken = False
+        """Another node has answered one of its reads during this silence, so this process is not to blame."""
+        self.probation = Probation()
         self.stalls = 0
         """How many more of the reads that this node held or refused another node has answered."""
 
@@ -144,6 +149,16 @@ class Link:
             self._pinged_at = now
             self.outbox += wire.PING_FRAME
 
+    def judge(self, polled_after: float) -> None:
+        """Judges the node's silence up to a time, since when its socket has been polled."""
+        quiet = polled_after - self.quiet_since
+        if quiet <= self.patience:
+            return
+        self.silent = True
+        suspect = self.overtaken or polled_after < self.probation.until
+        if suspect and quiet > _LAPSE * self.patience:
+            self.probation.impose(polled_after)
+
     def flush(self) -> None:
         """Writes as much of the outbox as the socket takes."""
         try:
@@ -163,9 +178,10 @@ class Link:
                 return
             if not data:
                 raise ConnectionError("it hung up")
-            if self.quiet_since < now and self._pinged_at is None:  # A pong may lie unread until the next upkeep.
+            # A pong may lie unread until the next upkeep, and a node on probation must not teach us patience.
+            if self.quiet_since < now and self._pinged_at is None and now >= self.probation.until:
                 self._time_round_trip(now - self.quiet_since)
-            self.silent = False
+            self.silent = self.overtaken = False
             for kind, body in self._inbox.push(data):
                 if kind == wire.ANSWER:
                     self._answer(events, body)
@@ -210,7 +226,7 @@ class Link:
         elif kind == wire.HOLDING:
             events.held(self, wire.parse_holding(body))
         elif kind == wire.DRAIN:
-            self.shunned_until = inf
+            self.probation.until = inf
 
     def _replied(self, sent_at: float) -> float:
         """Notes a request's first reply, and returns when the request arrived, by the node's clock."""
