@@ -45,7 +45,7 @@ The node takes answers only from the stream that its position is joined to and t
 | Writes under `wal_level = replica` | The scout names the table, since deletes lack their keys. |
 | A bucket moves, perhaps back | Its epoch differs. The rows that changed are named as well. |
 | A list or an absence changes | The scout names the keys before and after, or the table. A list is loaded whole or not at all. |
-| `freshet drop` | etcd has its count, and the node reads that before any file. A node without etcd removes the file before the command returns. |
+| `freshet drop`, or a spot check's | etcd has its count, and the node reads that before any file. A node without etcd removes the file before the command returns. |
 | A bad release, another cluster, another secret | The header differs, or does not open. |
 
 **Tokens.** A loaded row is labelled with the position at which the node caught up, on the present timeline, and never with one from the file. So a session that reads it gets what a fill at that moment would give: a position of the present run, at or past the row's commit.
@@ -54,7 +54,7 @@ It cannot go backwards, and `LOST` is judged by the lineage, which the file neve
 **One fact of a file reaches a keeper:** where the writers from before the publication had ended. It counts only once M is found, under the same facts, and only for that answer.
 
 ### What it does not cover
-- A spot check's drop is not in etcd. If all other nodes restart while one is down, that one may load rows from before the drop, until its own spot check finds them.
+- A drop that etcd never got, or has lost, once every node that knew of it has stopped: see [its two histories](bugs/forgotten-drop.md).
 - A machine that is rolled back with its memory, and then writes records that end at the very same positions: a subscription's commit at M, or one that ends where the scout starts, if that is past M's stamp. A lapse has the same limits.
 - Rows that were changed without WAL, as by editing files.
 

@@ -22,11 +22,17 @@ import (
 // dropsDir is where the subjects of drops are, as marksDir is for marks.
 const dropsDir = "drops/"
 
-// decision is the operator's last word on a subject.
+// decision is the last word on a subject: the operator's, or a spot check's.
 type decision struct {
 	Count uint32 `json:"count"`
 	// Set says that the mark is on.
 	Set bool `json:"set,omitempty"`
+	// Cause is a drop's.
+	Cause protocol.Cause `json:"cause,omitempty"`
+}
+
+func (d decision) dropOf(table string) protocol.Drop {
+	return protocol.Drop{Table: table, Count: d.Count, Cause: d.Cause}
 }
 
 // decisions are by their keys, each of which is decidedDir and a subject.
@@ -87,23 +93,41 @@ func (c *Cluster) writePlanned(ctx context.Context, plan func(*records) ([]clien
 // RecordDrops records a drop of some tables, given the last that this node knows of. Every node
 // then finds it in its view, however long it is away and whichever others restart.
 func (c *Cluster) RecordDrops(ctx context.Context, last map[keyspace.Shard]protocol.Drops) error {
-	counts := map[string]uint32{}
-	for shard, tables := range last {
+	return c.writeDrops(ctx, last, func(latest protocol.Drop) protocol.Drop { return protocol.Drop{Count: latest.NextAsked()} })
+}
+
+// KeepDrops records drops that nodes have so far only passed on, as a spot check's. It drops nothing again.
+func (c *Cluster) KeepDrops(ctx context.Context, known map[keyspace.Shard]protocol.Drops) error {
+	return c.writeDrops(ctx, known, func(latest protocol.Drop) protocol.Drop { return latest })
+}
+
+// writeDrops records, for each known drop, what next makes of the later of it and the recorded one.
+func (c *Cluster) writeDrops(ctx context.Context, known map[keyspace.Shard]protocol.Drops, next func(latest protocol.Drop) protocol.Drop) error {
+	byKey := map[string]protocol.Drop{}
+	for shard, tables := range known {
 		for _, drop := range tables {
-			counts[fmt.Sprintf("%s%s%d/%s", decidedDir, dropsDir, shard, drop.Table)] = drop.Count
+			byKey[fmt.Sprintf("%s%s%d/%s", decidedDir, dropsDir, shard, drop.Table)] = drop
 		}
 	}
-	if len(counts) > 0 && !c.Connected() {
+	if len(byKey) > 0 && !c.Connected() {
 		return errors.New("etcd does not answer")
 	}
-	for keys := range slices.Chunk(slices.Sorted(maps.Keys(counts)), maxOperations) {
+	for keys := range slices.Chunk(slices.Sorted(maps.Keys(byKey)), maxOperations) {
 		err := c.writePlanned(ctx, func(r *records) (conditions []clientv3.Cmp, changes []change) {
 			for _, key := range keys {
+				latest := byKey[key]
+				recorded := r.decided[key].dropOf(latest.Table)
+				if recorded.After(latest) {
+					latest = recorded
+				}
+				drop := next(latest)
+				if !drop.After(recorded) {
+					continue
+				}
 				if c.agent != nil {
 					conditions = append(conditions, c.agent.unchanged(key, r.revisions[key]))
 				}
-				last := protocol.Drop{Count: max(counts[key], r.decided[key].Count)}
-				changes = append(changes, put(key, decision{Count: last.NextAsked()}))
+				changes = append(changes, put(key, decision{Count: drop.Count, Cause: drop.Cause}))
 			}
 			return conditions, changes
 		})
@@ -122,7 +146,7 @@ func (ds decisions) drops() (all map[keyspace.Shard]protocol.Drops) {
 			if all == nil {
 				all = map[keyspace.Shard]protocol.Drops{}
 			}
-			all[keyspace.Shard(shard)] = append(all[keyspace.Shard(shard)], protocol.Drop{Table: table, Count: ds[key].Count})
+			all[keyspace.Shard(shard)] = append(all[keyspace.Shard(shard)], ds[key].dropOf(table))
 		}
 	}
 	return all

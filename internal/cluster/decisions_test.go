@@ -109,3 +109,21 @@ func TestADropReachesANodeThatWasAwayWhoeverRestarts(t *testing.T) {
 		known = b.View().Drops[0].Of("trips")
 	}
 }
+
+func TestAPassedOnDropIsRecordedAsItIsAndNeverLowersTheRecord(t *testing.T) {
+	w := newWorld(t)
+	a := w.join("a")
+	keep := func(drop protocol.Drop) {
+		must(t, a.KeepDrops(t.Context(), map[keyspace.Shard]protocol.Drops{0: {drop}}))
+	}
+	second := protocol.Drop{Table: "trips", Count: 2, Cause: protocol.Distrusted}
+	keep(second)
+	keep(protocol.Drop{Table: "trips", Count: 1, Cause: protocol.Mismatch})
+	if got := w.join("b").View().Drops[0].Of("trips"); got != second {
+		t.Errorf("a new node finds %+v, want %+v", got, second)
+	}
+	must(t, a.RecordDrops(t.Context(), map[keyspace.Shard]protocol.Drops{0: {second}}))
+	if got := w.join("c").View().Drops[0].Of("trips"); !got.After(second) || got.Cause != protocol.Asked {
+		t.Errorf("after the operator's drop, a new node finds %+v", got)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/protocol"
@@ -61,6 +62,39 @@ func (n *node) Drop(ctx context.Context, tables [][]string) error {
 		n.cluster.AwaitDecisions(ctx)
 	}
 	return nil
+}
+
+// keepDrops makes the drops that nodes have only passed on outlast them all, until the returned function has done so once more.
+// Otherwise a node that was down meanwhile would load its saved rows from before such a drop.
+func (n *node) keepDrops() (stop func()) {
+	var chores cluster.Chores
+	stopRounds := repeat(pastTick, func(ctx context.Context) { _ = chores.Run(ctx, n.recordKnownDrops) }) // A later round tries again.
+	return func() {
+		stopRounds()
+		if err := n.recordKnownDrops(context.Background()); err != nil {
+			n.logger.Error("a drop could not be recorded, so saved rows may outlive it; run freshet drop", "err", err)
+		}
+	}
+}
+
+func (n *node) recordKnownDrops(ctx context.Context) error {
+	view, unrecorded := n.cluster.View(), map[keyspace.Shard]protocol.Drops{}
+	for shard := range keyspace.Shard(len(view.Spec.Shards)) {
+		known, _ := n.cache.LastDrops(clock.Now(), shard)
+		if _, news := view.Drops[shard].Merge(known); len(news) > 0 {
+			unrecorded[shard] = news
+		}
+	}
+	if len(unrecorded) == 0 {
+		return nil
+	}
+	if n.config.Load().Etcd == nil {
+		// The record lasts only as long as this node, so the files must go first.
+		if err := n.dataDir.Dropped(ctx); err != nil {
+			return err
+		}
+	}
+	return n.cluster.KeepDrops(ctx, unrecorded)
 }
 
 func (n *node) logLoss(loss cache.Loss) {

@@ -181,12 +181,15 @@ func run(ctx context.Context, cfg *config.Node, logger *slog.Logger, rig Rig) er
 
 	defer n.startUpkeep()()
 	defer n.startDiscovery()()
+	stopKeepingDrops := sync.OnceFunc(n.keepDrops())
+	defer stopKeepingDrops()
 	select {
 	case err := <-failed:
 		return err
 	case err := <-n.cluster.Failed():
 		return err
 	case <-ctx.Done():
+		stopKeepingDrops()
 		dataDir.Stop()
 		n.leave(context.WithoutCancel(ctx))
 		return nil

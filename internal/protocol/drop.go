@@ -4,8 +4,8 @@ import "slices"
 
 // Drop says how often a table's entries of a shard have been dropped because they may be wrong.
 //
-// Nodes repeat the latest in their polls, and keepers in their reports. So it reaches a node before
-// any later horizon does, and is remembered for as long as some node has entries from before it.
+// Nodes repeat the latest in their polls, and keepers in their reports. So it reaches a node before any later
+// horizon does. They also record it in etcd, for a node that is down and has saved rows from before it.
 type Drop struct {
 	Table string
 	Count uint32

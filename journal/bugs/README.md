@@ -166,6 +166,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [same-timeline](same-timeline.md): A silent member is started as a primary with no promotion
 - [saved-after-landmark](saved-after-landmark.md): Saved rows of a discarded migration were served
 - [saved-before-drop](saved-before-drop.md): Rows from before a drop stayed on disk, and could be served again
+- [forgotten-drop](forgotten-drop.md): saved rows outlived a spot check's drop
 - [scout-currency](scout-currency.md): A scout, or one keeper's stream, overlooked all writes to a table with a `money` column
 - [server-currency](server-currency.md): A change of the server's `lc_monetary` went unnoticed
 - [set-back-reload](set-back-reload.md): After a primary's clock was set back, a reload passed for none

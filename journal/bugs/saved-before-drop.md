@@ -15,7 +15,7 @@ And the node watched only the files that it had opened or written, and forgot on
 A file's drops count only as far as the node knew of them when it started. Every shard may have a file until one has been removed, the directory is then synced, and a drop without etcd fails until then.
 
 ## Cost
-A node that returns loads no rows of a table which a spot check has dropped, while other nodes remember that drop. `freshet drop` ends that.
+A node that returns loads no rows of a table which a spot check has dropped, while other nodes remember that drop. `freshet drop` ends that, and so now does [its record in etcd](forgotten-drop.md).
 
 ## Test
 `TestADropRemovesAFileThatCameAfterAnEarlierDrop` and `TestADropRemovesAFileThatTheNodeHasNotOpened`.

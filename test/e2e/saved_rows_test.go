@@ -50,10 +50,12 @@ type saver struct {
 	marking string
 }
 
-func deploySavers(t *testing.T, l layout) *saver {
-	c := &saver{tier: prepare(t, l), truth: map[string]string{}}
+func deploySavers(t *testing.T, l layout) *saver { return launchSavers(prepare(t, l), l.nodes) }
+
+func launchSavers(prepared *tier, nodes int) *saver {
+	c := &saver{tier: prepared, truth: map[string]string{}}
 	c.shardOf = func(string) *shard { return c.shards[0] }
-	c.plan(l.nodes)
+	c.plan(nodes)
 	for _, n := range c.nodes {
 		n.settings = "data_dir: " + n.name + ".rows\n"
 	}
