@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"github.com/freshet/freshet/baseline/prefetch"
+	"github.com/freshet/freshet/internal/model/prefetch"
 )
 
 // A row is a sequence word, the key, the body, and the key again. Tramline's mean row, with its key, is about this long.

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/freshet/freshet/baseline/prefetch"
+	"github.com/freshet/freshet/internal/model/prefetch"
 	"github.com/freshet/freshet/internal/reactor"
 )
 
