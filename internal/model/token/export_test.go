@@ -2,3 +2,6 @@ package token
 
 // SpelledLSN orders the parts of one log, by their backing too.
 var SpelledLSN = (*Part).spelledLSN
+
+// Interleave is how a session merges its tokens.
+var Interleave = interleave

@@ -204,7 +204,7 @@ func (s *Session) hold(text string) {
 	switch last := len(h.layers) - 1; {
 	case text == "":
 	case last >= 0 && (h.layers[last].from == from || len(h.layers) == maxLayers):
-		h.layers[last] = layer{Merge(h.layers[last].text, text), from}
+		h.layers[last] = layer{interleave(h.layers[last].text, text), from}
 	default:
 		h.layers = append(h.layers, layer{text, from})
 	}
@@ -214,7 +214,7 @@ func (s *Session) hold(text string) {
 func (h *holdings) join() {
 	h.joined = ""
 	for _, l := range h.layers {
-		h.joined = Merge(h.joined, l.text)
+		h.joined = interleave(h.joined, l.text)
 	}
 }
 

@@ -89,8 +89,14 @@ func BenchmarkSessionAdvance(b *testing.B) {
 		one = "f1.0.100001.2147483650.56d1000.dHJpcHM6MTIzNDU2"
 		two = "f1.1.100001.2147483650.56d1000.dHJpcHM6NjU0MzIx"
 	)
+	// Each key of a multi-get brings the read's parts back, and one of its own.
+	var wide [][]byte
+	for shard := range 6 {
+		wide = append(wide, fmt.Appendf(nil, "%s,%s,f1.%d.100001.2147483650.56d1000.dHJpcHM6MTIzNDU2", one, two, 10+shard))
+	}
 	for name, answers := range map[string][][]byte{
-		"empty": {nil}, "unchanged": {[]byte(one)}, "multi-get of two": {[]byte(one), []byte(two)},
+		"multi-get of six": wide,
+		"empty":            {nil}, "unchanged": {[]byte(one)}, "multi-get of two": {[]byte(one), []byte(two)},
 	} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()

@@ -137,23 +137,26 @@ func FuzzNothingWeakensAToken(f *testing.F) {
 		if again, err := token.Parse(nil, token.Append(nil, parts)); err != nil || !reflect.DeepEqual(parts, again) {
 			t.Fatalf("%v became %v, %v", parts, again, err)
 		}
-		compact := token.Compact(slices.Clone(parts))
-		for _, part := range parts {
-			if _, ok := token.DecodeKey(nil, part.Key); !ok {
-				t.Fatalf("%q passed for a key", part.Key)
-			}
-			if part.IsTicket() {
-				continue // FuzzNoTicketIsDropped has those.
-			}
-			if !slices.ContainsFunc(compact, func(c token.Part) bool {
-				return !c.IsTicket() && c.Shard == part.Shard && c.Position.Timeline == part.Position.Timeline && c.Epoch >= part.Epoch &&
-					c.Incarnation == part.Incarnation && c.Exact == part.Exact &&
-					token.SpelledLSN(&c) >= token.SpelledLSN(&part) && (len(c.Key) == 0 || bytes.Equal(c.Key, part.Key))
-			}) {
-				t.Fatalf("%v lost %v", compact, part)
-			}
-		}
+		mustKeepPositions(t, token.Compact(slices.Clone(parts)), parts)
 	})
+}
+
+func mustKeepPositions(t *testing.T, compact, parts []token.Part) {
+	for _, part := range parts {
+		if _, ok := token.DecodeKey(nil, part.Key); !ok {
+			t.Fatalf("%q passed for a key", part.Key)
+		}
+		if part.IsTicket() {
+			continue // FuzzNoTicketIsDropped has those.
+		}
+		if !slices.ContainsFunc(compact, func(c token.Part) bool {
+			return !c.IsTicket() && c.Shard == part.Shard && c.Position.Timeline == part.Position.Timeline && c.Epoch >= part.Epoch &&
+				c.Incarnation == part.Incarnation && c.Exact == part.Exact &&
+				token.SpelledLSN(&c) >= token.SpelledLSN(&part) && (len(c.Key) == 0 || bytes.Equal(c.Key, part.Key))
+		}) {
+			t.Fatalf("%v lost %v", compact, part)
+		}
+	}
 }
 
 func TestLoweringAPartNeitherMakesNorLosesItsRecord(t *testing.T) {
