@@ -35,7 +35,8 @@ type Options struct {
 	HedgeAfter time.Duration
 	// Linger is how long after a write further reads gather behind it, to share a packet. They leave
 	// as soon as its reply comes, so none waits for a timer. The default is 300 µs, except that
-	// calls which block do not gather while replies take under 500 µs.
+	// calls which block do not gather while replies take under 500 µs, and that on a slow
+	// network reads gather behind three unanswered writes until the first of them is answered.
 	//
 	// A negative value sends each read at once. That saves a busy client part of a round trip, and
 	// costs it and the nodes a system call for each read. Use it only where processors are to spare;

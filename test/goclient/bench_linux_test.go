@@ -38,6 +38,8 @@ type serving struct {
 	loses bool
 	// work is added to each read, of which a node then does one at a time.
 	work time.Duration
+	// delay is that of the network to a single node, for applications.
+	delay time.Duration
 }
 
 var usual = serving{nodes: 4, rowBytes: 400}

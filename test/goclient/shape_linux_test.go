@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/lab/nap"
 )
 
 // The benchmarks here have many applications, each a process of four processors, in front of nodes
@@ -120,6 +122,9 @@ func wakeUps() int {
 
 func runApplications(b *testing.B, s serving, count int, a application) {
 	addr, nodesTime := startNodes(b, s)
+	if s.delay > 0 {
+		addr = delayed(b, addr, s.delay)
+	}
 	a.Addr, a.RowBytes = addr, s.rowBytes
 	settings, _ := json.Marshal(a)
 	var starts []func()
@@ -181,6 +186,44 @@ func BenchmarkApplications(b *testing.B) {
 			runApplications(b, serving{nodes: 4, rowBytes: 570}, 1, application{Way: "three in a row", Rate: rate})
 		})
 	}
+}
+
+// BenchmarkSlowNetwork has one node, whose replies are delayed.
+func BenchmarkSlowNetwork(b *testing.B) {
+	for _, delay := range []time.Duration{2 * time.Millisecond, 6 * time.Millisecond} {
+		for _, way := range []string{"none", "callback", "goroutine"} {
+			b.Run(fmt.Sprintf("%v/%s", delay, way), func(b *testing.B) {
+				runApplications(b, serving{nodes: 1, rowBytes: 570, delay: delay}, 10, application{Way: way, Rate: 10_000})
+			})
+		}
+	}
+}
+
+// delayed returns an address that leads to another. Replies keep their order, and take from half to one and a half times the delay.
+func delayed(b *testing.B, addr string, delay time.Duration) string {
+	type piece struct {
+		bytes []byte
+		due   time.Time
+	}
+	return relayTo(b, addr, func(client, server net.Conn) {
+		pieces := make(chan piece, 1024)
+		defer close(pieces)
+		go func() {
+			sleeper := nap.New()
+			defer sleeper.Close()
+			for p := range pieces {
+				sleeper.Yield(time.Until(p.due))
+				_, _ = client.Write(p.bytes)
+			}
+		}()
+		for buffer := make([]byte, 1<<16); ; {
+			n, err := server.Read(buffer)
+			if err != nil {
+				return
+			}
+			pieces <- piece{slices.Clone(buffer[:n]), time.Now().Add(delay/2 + rand.N(delay))}
+		}
+	})
 }
 
 // BenchmarkOverload offers a node of one processor, which works 20 µs on each read, up to ten times what it can serve.

@@ -32,8 +32,11 @@ type conn struct {
 	// out holds frames for the next turn, and writing those of the last, while unwritten is set.
 	out, writing []byte
 	unwritten    atomic.Bool
-	// gathered counts the gets in out.
+	// gathered counts the gets in out, and lastGet is the last of them.
 	gathered int
+	lastGet  wire.ID
+	// unansweredWrites counts the writes whose last get has had no reply.
+	unansweredWrites int
 
 	// gets is indexed by id. An id is reused only after its answer, even if the call ended long
 	// before: otherwise a late answer would be taken for that of another key.
@@ -41,7 +44,7 @@ type conn struct {
 	free   []wire.ID
 	window window
 	// types is what the node has last said of each table's rows.
-	types map[string]typeID
+	types tableTypes
 	// split has the shards that it has last said to have two primaries.
 	split []keyspace.Shard
 	// primaries are those that it has last said it follows.
@@ -79,6 +82,8 @@ type get struct {
 	key           string  // set then
 	sent          instant // by the awake clock
 	open, replied bool
+	// endsWrite says that it was the last get of a write.
+	endsWrite bool
 }
 
 func (c *conn) open(call *call, awake instant) wire.ID {
@@ -89,12 +94,18 @@ func (c *conn) open(call *call, awake instant) wire.ID {
 	c.free, c.gets[id] = c.free[:len(c.free)-1], get{call: call, sent: awake, open: true}
 	c.window.inFlight++
 	c.gathered++
-	c.used = true
+	c.lastGet, c.used = id, true
 	return id
 }
 
 // takeOut moves the next turn's frames to writing.
-func (c *conn) takeOut() { c.writing, c.out, c.gathered = c.out, c.writing[:0], 0 }
+func (c *conn) takeOut() {
+	if c.gathered > 0 && c.gets[c.lastGet].open && !c.gets[c.lastGet].replied {
+		c.gets[c.lastGet].endsWrite = true
+		c.unansweredWrites++
+	}
+	c.writing, c.out, c.gathered = c.out, c.writing[:0], 0
+}
 
 // backlog counts the gets of earlier turns that have had no reply. It is the same for all reads of a turn.
 func (c *conn) backlog() int { return c.window.inFlight - c.gathered }
@@ -121,6 +132,9 @@ func (c *conn) noteReply(id wire.ID, awake instant) bool {
 	if g := &c.gets[id]; !g.replied {
 		g.replied = true
 		c.window.replied(awake - g.sent)
+		if g.endsWrite {
+			c.unansweredWrites--
+		}
 	}
 	return true
 }
@@ -219,6 +233,9 @@ func (d *Dispatcher) ping(c *conn) {
 // drop forgets a connection that has ended, and sends its reads elsewhere.
 func (d *Dispatcher) drop(c *conn, out *endings) {
 	d.conns = slices.DeleteFunc(d.conns, func(other *conn) bool { return other == c })
+	if d.train == c {
+		d.train = nil
+	}
 	if n := c.node; n.bulk == c {
 		n.bulk = nil
 	} else {

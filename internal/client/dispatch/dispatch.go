@@ -130,6 +130,8 @@ type Dispatcher struct {
 	failed endings
 	// admitting says that a turn holds the lock, and will itself write what is queued.
 	admitting bool
+	// train is a connection of the last turn, behind whose unanswered writes reads gather.
+	train *conn
 	// calls are those that have been admitted and have not ended.
 	calls   []watched
 	spare   []*call

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/freshet/freshet/internal/model/column"
-	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
 )
 
@@ -22,12 +21,9 @@ func (d *Dispatcher) Welcome(theirs placement.ClusterID) error {
 
 // Labeller returns a function that copies a row of these tables, and labels it for Decode. It uses buffer if that is large enough.
 func (*Dispatcher) Labeller(tables column.Type) func(buffer, row []byte, key string) (copied, grown []byte) {
-	types := map[string]typeID{}
-	for table, row := range tables.Members {
-		types[table] = identify(row)
-	}
+	var types tableTypes
+	types.learn(tables.Members)
 	return func(buffer, row []byte, key string) (copied, grown []byte) {
-		table, _ := keyspace.TableName(key)
-		return labelled(buffer, row, key, types[table])
+		return labelled(buffer, row, key, types.of(key))
 	}
 }

@@ -68,9 +68,12 @@ func (d *Dispatcher) tick() {
 	d.now = now
 }
 
-// setAlarm sets the alarm for the next sweep or upkeep. Putting a timer off wakes no thread.
+// setAlarm sets the alarm for the next sweep or upkeep. Putting a timer off wakes no thread, but is a system call.
+// So that waits until half of the time has gone.
 func (d *Dispatcher) setAlarm() {
-	if at := min(d.nextSweep, d.nextUpkeep); at < d.alarm || at > d.alarm+alarmSlack {
+	at := min(d.nextSweep, d.nextUpkeep)
+	worthPuttingOff := at-d.alarm > max(alarmSlack, d.alarm-d.now)
+	if at < d.alarm || worthPuttingOff {
 		d.alarm = at
 		d.timer.Reset(at - d.now)
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/edge/wire"
-	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/read"
 )
 
@@ -17,6 +16,8 @@ type receiver struct {
 	ended endings
 	// awaited says that the batch has a reply to a call which no other node has answered.
 	awaited bool
+	// gathers says that new reads go on gathering after the batch.
+	gathers bool
 	// refusal is the error for the last reason that the node gave.
 	reason  string
 	refusal error
@@ -26,8 +27,13 @@ type receiver struct {
 func (d *Dispatcher) receive(c *conn) {
 	r := receiver{Dispatcher: d, conn: c}
 	c.Serve(func(frames []wire.Frame) error {
-		defer d.sendAll()
-		return r.handleAll(frames)
+		err := r.handleAll(frames)
+		if r.gathers {
+			d.sendDue()
+		} else {
+			d.sendAll()
+		}
+		return err
 	})
 	c.Close()
 	d.mu.Lock()
@@ -43,6 +49,7 @@ func (r *receiver) handleAll(frames []wire.Frame) error {
 	r.tick()
 	r.recycle(&r.ended)
 	err := r.handleBatch(frames)
+	r.gathers = r.gatheringGoesOn()
 	r.mu.Unlock()
 
 	r.deliverAll(&r.ended)
@@ -59,6 +66,7 @@ func (r *receiver) handleBatch(frames []wire.Frame) (err error) {
 		}
 	}
 	pinged := r.conn.pinged
+	r.conn.fetchCalls(frames)
 	for i := 0; i < len(frames) && err == nil; i++ {
 		err = r.handle(frames[i])
 	}
@@ -125,12 +133,7 @@ func (r *receiver) handle(frame wire.Frame) error {
 
 func (r *receiver) noteTypes(body []byte) error {
 	tables, err := wire.ParseTypes(body)
-	if r.conn.types == nil {
-		r.conn.types = map[string]typeID{}
-	}
-	for table, row := range tables {
-		r.conn.types[table] = identify(row)
-	}
+	r.conn.types.learn(tables)
 	return err
 }
 
@@ -174,6 +177,7 @@ func (r *receiver) answer(body []byte) error {
 		}
 		return nil
 	}
+	c.fetchCaller()
 	this, other := c.on(r.conn)
 	r.awaited = true
 	waited, arrived := this.pending, this.arrived
@@ -194,8 +198,7 @@ func (r *receiver) answer(body []byte) error {
 		}
 		r.judge(c, waited, hedged, other)
 		r.noteSize(r.conn, c.key, len(answer.Row))
-		table, _ := keyspace.TableName(c.key)
-		r.end(&r.ended, ending{call: c, row: answer.Row, columns: r.conn.types[table], token: answer.Token, answered: true})
+		r.end(&r.ended, ending{call: c, row: answer.Row, columns: r.conn.types.of(c.key), token: answer.Token, answered: true})
 	case read.Lost:
 		r.end(&r.ended, ending{call: c, token: answer.Token, answered: true, err: because(ErrWriteLost, answer.Reason)})
 	case read.Invalid:

@@ -31,10 +31,8 @@ func (d *Dispatcher) admit(r *query, out *endings) {
 	d.slowHedges.earn(hedgeShare)
 	d.heldHedges.earn(hedgeShare)
 	d.secondOpinions.earn(refusalShare)
-	// The loop wakes soon even on a slow network, since it also sends the reads that gather behind this one.
-	soon := min(d.now+min(d.options.HedgeAfter, firstLook), c.deadline)
-	look := min(soon+min(3*d.usualDelay, maxNeglect), c.deadline)
-	c.place, d.calls, d.nextSweep = len(d.calls), append(d.calls, watched{c, look}), min(d.nextSweep, soon)
+	look := min(d.now+min(d.options.HedgeAfter, firstLook)+min(3*d.usualDelay, maxNeglect), c.deadline)
+	c.place, d.calls, d.nextSweep = len(d.calls), append(d.calls, watched{c, look}), min(d.nextSweep, look)
 	switch {
 	case len(d.calls) > d.options.MaxReads:
 		d.end(out, ending{call: c, err: ErrOverloaded})

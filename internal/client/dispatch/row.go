@@ -4,9 +4,11 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/freshet/freshet/internal/model/column"
+	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
 // A row that a caller gets has a label behind it, in its spare capacity: its key, its typeID, the key's length and labelMark.
@@ -36,6 +38,47 @@ func identify(row column.Type) typeID {
 		knownTypes.byJSON[string(text)] = id
 	}
 	return id
+}
+
+// tableTypes has the type of each table's rows.
+type tableTypes struct {
+	byName map[string]typeID
+	// few has them all too, while there are no more than fewTables. To compare their names is quicker than to hash one.
+	few []tableType
+}
+
+type tableType struct {
+	// prefix is what the table's keys start with.
+	prefix string
+	id     typeID
+}
+
+const fewTables = 8
+
+func (t *tableTypes) learn(tables map[string]column.Type) {
+	if t.byName == nil {
+		t.byName = map[string]typeID{}
+	}
+	for table, row := range tables {
+		t.byName[table] = identify(row)
+	}
+	t.few = nil
+	if len(t.byName) <= fewTables {
+		for table, id := range t.byName {
+			t.few = append(t.few, tableType{table + ":", id})
+		}
+	}
+}
+
+// of returns the type of a key's row.
+func (t *tableTypes) of(key string) typeID {
+	for _, table := range t.few {
+		if strings.HasPrefix(key, table.prefix) {
+			return table.id
+		}
+	}
+	table, _ := keyspace.TableName(key)
+	return t.byName[table]
 }
 
 // labelled returns a copy of a row with its label. It uses buffer if that is large enough.

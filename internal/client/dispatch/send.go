@@ -33,8 +33,8 @@ type sender struct {
 
 // sendDue sends the reads that should not wait any longer, on the calling goroutine.
 //
-// A read leaves at once, unless a write of the last Options.Linger has had no reply yet. It then
-// leaves with that reply, or with the first read to come after that time, and no timer is involved.
+// A read leaves at once, unless it gathers behind a write that has had no reply yet (gather.go). It then
+// leaves with a reply, or with the first read to come after the gathering's end, and no timer is involved.
 // Whoever makes sending due calls this. If another goroutine is in a turn, that one sees it afterwards.
 func (d *Dispatcher) sendDue() {
 	for turns := 0; d.due(); turns++ {
@@ -118,6 +118,7 @@ func (d *Dispatcher) step(taken [][]query) (left [][]query) {
 func (d *Dispatcher) admitSome(taken [][]query) (left [][]query) {
 	for room := maxStep; room > 0 && len(taken) > 0; {
 		reads := taken[0][:min(room, len(taken[0]))]
+		d.fetchSpares(len(reads))
 		for i := range reads {
 			d.admit(&reads[i], &d.failed)
 		}
@@ -134,6 +135,7 @@ func (d *Dispatcher) admitSome(taken [][]query) (left [][]query) {
 func (d *Dispatcher) collect() {
 	s := &d.sender
 	d.unsent.Store(false)
+	d.train = nil
 	clear(s.flushing)
 	s.flushing = s.flushing[:0]
 	for _, c := range d.conns {
@@ -144,8 +146,9 @@ func (d *Dispatcher) collect() {
 		c.unwritten.Store(true)
 		s.flushing = append(s.flushing, c)
 		d.stats.Writes++
-		if replyComes := c == c.node.main && !c.node.silent && c.window.inFlight > 0; replyComes && d.options.Linger > 0 {
-			d.gatherUntil.Store(int64(d.now + d.options.Linger))
-		}
+		d.gatherBehind(c)
+	}
+	if len(s.flushing) > 0 && len(d.calls) > 0 {
+		d.sweepForGathered()
 	}
 }

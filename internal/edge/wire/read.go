@@ -160,3 +160,11 @@ func ParsePending(body []byte) (ID, error) {
 	}
 	return ID(binary.LittleEndian.Uint32(body)), nil
 }
+
+// Answers returns the id of the get that a frame answers, if it is an answer.
+func (f Frame) Answers() (ID, bool) {
+	if f.Kind != KindAnswer || len(f.Body) < idBytes {
+		return 0, false
+	}
+	return ID(binary.LittleEndian.Uint32(f.Body)), true
+}
