@@ -24,13 +24,15 @@ const (
 	heavyLoad = 16 << 10
 	// It is late if Tick, beyond the first tickPatience of each gap, was missing for a quarter of the time.
 	tickPatience = 10 * time.Millisecond
-	// However late it is, leastAllowance reads may wait behind its gates, and leastRoom behind each. With fewer,
-	// a slow network would leave the origin limit unused, and only fills end a cold start.
-	leastAllowance, leastRoom = 2048, 32
+	// A gate has room for what its shard answers in that time, however late the node is: to let fewer reads wait would
+	// leave permits unused. All gates together have room for heavyLoad reads, but each for at least leastRoom.
+	leastRoom = 32
 	// A gate goes after so many reviews in which it refused nothing.
 	calmReviews = 3
 	// A client with fewer waiting reads than this is modest, however few the others have.
 	modestWaiting = 16
+	// A key of fullHeat may use all of the room that is kept for hot keys.
+	fullHeat = 12
 )
 
 // gate limits a shard's waiting reads. It is immutable.
@@ -60,7 +62,7 @@ func (g *gate) admits(b *backlog, table *tableBacklog, r *Read, heat uint8) bool
 		// What other tables bring past the gate must not take the last of the room.
 		return waiters < g.modestRoom || r.Waiting < modestWaiting && waiters-b.passing(g.room) < g.modestRoom
 	}
-	return waiters < g.room*int64(4+min(heat, 12))/8
+	return waiters < g.room*int64(4+min(heat, fullHeat))/8
 }
 
 // pressure decides which shards have gates, and how wide. Only Tick touches it, but for gated.
@@ -70,8 +72,6 @@ type pressure struct {
 	// busyAt is the last Tick if that asked for another soon, and missed the time that such were overdue.
 	busyAt, reviewedAt clock.Instant
 	missed             time.Duration
-	// allowance is the room of all gates together. It halves while the node is late.
-	allowance int64
 }
 
 // traffic is a shard's part of pressure.
@@ -85,7 +85,7 @@ type traffic struct {
 	room int64
 }
 
-// shed refuses a read that has to wait, if its shard's gate has no room. It takes no lock and allocates nothing.
+// shed refuses a read that has to wait, if its shard's gate has no room. It takes no shard's lock and allocates nothing.
 func (c *Cache) shed(r *Read, heat uint8, answer *Answer) bool {
 	if !c.pressure.gated.Load() {
 		return false
@@ -102,6 +102,10 @@ func (c *Cache) shed(r *Read, heat uint8, answer *Answer) bool {
 	}
 	g, table := s.gate.Load(), s.waiters.countFor(key)
 	if g == nil || g.admits(&s.waiters, table, r, heat) {
+		return false
+	}
+	// Another node has the row of a hinted key, so it will not wait for a permit as the others do.
+	if c.memory.Past(r.Key).Hinted && g.admits(&s.waiters, table, r, fullHeat) {
 		return false
 	}
 	table.shed.Store(true)
@@ -126,29 +130,20 @@ func (c *Cache) reviewPressure(now clock.Instant, waiting bool) {
 	p.reviewedAt, p.missed = now, 0
 
 	shards := *c.shards.Load()
-	var waiters, gates, rooms int64
+	var waiters, gates int64
 	for _, s := range shards {
 		waiters += s.waiters.Load()
 	}
 	for _, s := range shards {
 		if s.reviewTraffic(late, waiters >= heavyLoad); s.traffic.room > 0 {
-			gates, rooms = gates+1, rooms+s.traffic.room
+			gates++
 		}
 	}
-	switch {
-	case !p.gated.Load():
-		p.allowance = rooms
-	case late:
-		p.allowance /= 2
-	default:
-		p.allowance += p.allowance / 4
-	}
-	p.allowance = max(min(p.allowance, rooms, heavyLoad/2), leastAllowance)
 	for _, s := range shards {
 		if s.traffic.room == 0 {
 			s.gate.Store(nil)
 		} else {
-			s.setGate(now, min(s.traffic.room, max(p.allowance/gates, leastRoom)), late)
+			s.setGate(now, min(s.traffic.room, max(heavyLoad/gates, leastRoom)), late)
 		}
 	}
 	p.gated.Store(gates > 0)
@@ -174,9 +169,11 @@ func (s *shard) setGate(now clock.Instant, room int64, late bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	why := refusal{read.OriginLimit, limitUsedUp}
-	if guard := s.keepers.Guard; late {
+	switch guard := s.keepers.Guard; {
+	case guard != nil && guard.Busy():
+	case late:
 		why = refusal{read.Overload, "this node has too little CPU time for its misses"}
-	} else if guard != nil && !guard.Busy() {
+	case guard != nil:
 		why = refusal{read.OriginSlow, "too many reads are waiting for slow fills"}
 	}
 	s.gate.Store(&gate{room, max(3*room, s.waiters.Load()+leastRoom), s.waiting.explain(now, why)})

@@ -3,6 +3,7 @@ package cache
 import (
 	"maps"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"testing"
@@ -21,12 +22,14 @@ type pressed struct {
 	// Tick is called once in gap.
 	gap   time.Duration
 	fills int
+	// A fill takes at least delay.
+	delay time.Duration
 	// Each letter of offered is a table that offer misses.
 	offered string
 
 	lastKey int
 	// unfilled are the keys that were let wait.
-	unfilled []string
+	unfilled []*Read
 	shed     map[read.Cause]int
 }
 
@@ -52,16 +55,17 @@ func (p *pressed) offer(perSecond int, d time.Duration) (shed int) {
 				p.shed[answer.Cause]++
 			} else {
 				p.Await(p.now, r, p.now.Add(time.Second), &p.heard)
-				p.unfilled = append(p.unfilled, string(r.Key))
+				p.unfilled = append(p.unfilled, r)
 			}
 		}
-		for range min(len(p.unfilled), int(time.Duration(p.fills)*p.gap/time.Second)) {
-			last := len(p.unfilled) - 1
+		ripe := sort.Search(len(p.unfilled), func(i int) bool { return p.now.Sub(p.unfilled[i].Arrived) < p.delay })
+		first := max(0, ripe-int(time.Duration(p.fills)*p.gap/time.Second))
+		for _, r := range slices.Backward(p.unfilled[first:ripe]) {
 			p.Receive(p.now, "n", protocol.Message{Registration: p.shard(0).keepers.Registration,
-				Result: &protocol.Result{Outcome: origin.Absent, OwnHorizon: p.now, Entry: protocol.Entry{Key: p.unfilled[last], Absent: true,
+				Result: &protocol.Result{Outcome: origin.Absent, OwnHorizon: p.now, Entry: protocol.Entry{Key: string(r.Key), Absent: true,
 					Epoch: 1, System: 1, Timeline: 1, Fingerprint: 1, Booted: p.report.Incarnation.Booted, Lower: 100, Upper: 100}}})
-			p.unfilled = p.unfilled[:last]
 		}
+		p.unfilled = slices.Delete(p.unfilled, first, ripe)
 		p.Tick(p.now)
 	}
 	return shed
@@ -89,6 +93,33 @@ func TestALateNodeLetsWaitLittleMoreThanItsShardAnswers(t *testing.T) {
 	p.offer(100, time.Second)
 	if shed := p.offer(100, time.Second); shed > 0 || p.pressure.gated.Load() {
 		t.Errorf("a second after the overload the gate is still there, and has shed %d", shed)
+	}
+}
+
+// Misses of 200 ms are no backlog, although a node that is always late has 4,000 of them waiting behind a gate.
+func TestAGateLetsInAllTheMissesThatItsShardAnswersInTime(t *testing.T) {
+	const perSecond = 20_000
+	p := newPressed(late, 200)
+	if p.offer(perSecond, 1500*time.Millisecond) == 0 {
+		t.Fatal("there is no gate")
+	}
+	p.fills, p.delay = 2*perSecond, 200*time.Millisecond
+	p.offer(perSecond, 3*time.Second)
+	if shed := p.offer(perSecond, time.Second); shed > 0 {
+		t.Errorf("%d of %d misses were shed", shed, perSecond)
+	}
+}
+
+func TestAFullGateAdmitsAKeyThatAnotherNodeHolds(t *testing.T) {
+	p := newPressed(late, 200)
+	p.offer(3000, 3*time.Second)
+	for s := p.shard(0); s.waiters.Load() < s.gate.Load().room; {
+		p.Await(p.now, p.newRead(greedy), p.now.Add(time.Second), &p.heard)
+	}
+	r := p.newRead(greedy)
+	p.Receive(p.now, "n", protocol.Message{Hints: &protocol.Hints{Keys: []string{string(r.Key)}}})
+	if p.Try(r, new(Answer)) {
+		t.Error("it is refused")
 	}
 }
 
