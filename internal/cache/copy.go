@@ -36,10 +36,8 @@ func (s *fills) seekCopy(now clock.Instant, wq *queue, past memory.Past) bool {
 // copyWouldServe reports whether all that a queue lacks may be the row, and not a proof.
 func (s *fills) copyWouldServe(now clock.Instant, wq *queue) bool {
 	bypassed := s.feed.View().Bypass || s.cache.knowledge.Layout().Bypasses(wq.waiters[0].Key)
-	// A congested link makes the feed late too, but a copy serves for as long as hits do.
-	onlyCongested := s.keepers.Queueing() > 0 && s.keepers.Fresh(now)
-	late := s.keepers.Behind(now) && !onlyCongested
-	return !bypassed && !late && !s.feed.Tracks(wq.key)
+	// However late the feed is, a copy serves for as long as hits do.
+	return !bypassed && s.keepers.Fresh(now) && !s.feed.Tracks(wq.key)
 }
 
 // copied takes another holder's answer, or a row that it spreads.

@@ -37,3 +37,16 @@ func TestACopyAsOfAPositionFromAPrimaryDoesNotAnswerATokenForIt(t *testing.T) {
 		c.expect(t, "once a replica has shown the same catalog there", "t:1", 200, true)
 	}
 }
+
+// Both keepers of a shard may be slow. If each node then went to the origin, a row would be read once for every node.
+func TestAHintedRowIsCopiedForAsLongAsHitsAreServed(t *testing.T) {
+	for age, copied := range map[time.Duration]bool{0: true, time.Second: true, protocol.Usable: false} {
+		c := newLateFeed()
+		c.hear(&protocol.Feed{From: 100, To: 100, Horizon: c.now}, nil)
+		c.now = c.now.Add(age)
+		wq := &queue{key: "t:3", waiters: []*waiter{{Read: Read{Key: []byte("t:3")}}}}
+		if got := c.shard(0).fills.copyWouldServe(c.now, wq); got != copied {
+			t.Errorf("with a horizon %v old, asking for a copy is %t", age, got)
+		}
+	}
+}
