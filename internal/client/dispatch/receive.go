@@ -83,7 +83,7 @@ func (r *receiver) handleBatch(frames []wire.Frame) (err error) {
 		r.conn.noteDelay(r.now - pinged)
 	}
 	r.awaited = false
-	r.conn.window.adapt(min(r.options.Timeout, time.Second) + 2*r.conn.roundTrip)
+	r.conn.window.adapt(r.now, min(r.options.Timeout, time.Second)+2*r.conn.roundTrip)
 	r.release(r.conn, &r.ended)
 	r.foresee(len(frames))
 	return err

@@ -13,6 +13,8 @@ const (
 	minWindow, firstWindow, maxWindow = 8, 256, 8192
 	// A queue has been standing once its first call has waited for standing.
 	standing = 100 * time.Millisecond
+	// A late reply is taken for a sign of overload for lateMemory.
+	lateMemory = time.Second
 	// A connection with lightLoad gets in flight passes further ones on, if another relieves it.
 	lightLoad = 128
 )
@@ -30,7 +32,13 @@ type window struct {
 	held        int
 	// Until sheddingUntil the overload is taken to go on.
 	sheddingUntil instant
+	// Until lateUntil, replies have lately been too slow for the window to double.
+	lateUntil instant
 }
+
+// opening reports whether the window doubles with each round trip. Calls that it holds are then a burst, such as follows a
+// stall of this process, and no sign of an overload: a few round trips will send them all.
+func (w *window) opening(now instant) bool { return now >= w.lateUntil && w.size < maxWindow }
 
 // load orders connections by how soon they could take a get.
 type load uint8
@@ -65,7 +73,7 @@ func (w *window) replied(took time.Duration) {
 // A node can be slow for other reasons than our gets, and so can this process. A small window would
 // then only turn delay into failure. So it shrinks only as replies use up a fifth of the timeout,
 // and below firstWindow only as they use up half.
-func (w *window) adapt(timeout time.Duration) {
+func (w *window) adapt(now instant, timeout time.Duration) {
 	switch {
 	case w.replies == 0:
 		return
@@ -79,6 +87,9 @@ func (w *window) adapt(timeout time.Duration) {
 		w.size += w.replies
 	}
 	w.size = max(min(w.size, max(2*(w.inFlight+w.replies), firstWindow), maxWindow), minWindow)
+	if w.quickest > timeout/5 {
+		w.lateUntil = now + lateMemory
+	}
 	w.delay, w.replies = w.quickest, 0
 }
 
@@ -89,7 +100,8 @@ func (d *Dispatcher) hold(c *call, conn *conn, out *endings) {
 	w := &conn.window
 	wait := w.delay * time.Duration(w.held) / time.Duration(w.size)
 	left, shedding := c.deadline-d.now, d.now < w.sheddingUntil
-	if w.first != nil && (shedding && wait > left/32 || d.now-w.first.submitted > standing && wait > left/4) && !d.longSilent(conn.node) {
+	tooLong := w.first != nil && ((shedding && wait > left/32) || (d.now-w.first.submitted > standing && wait > left/4))
+	if tooLong && !w.opening(d.now) && !d.longSilent(conn.node) {
 		w.sheddingUntil = d.now + standing
 		d.shedCall(c, conn, out)
 		d.leaders.forget() // No read may join it now.

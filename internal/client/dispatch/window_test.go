@@ -25,7 +25,7 @@ func TestBehindAStandingQueueEveryReadIsShedAtOnce(t *testing.T) {
 	if c.window.inFlight != firstWindow || c.window.held != 3*firstWindow {
 		t.Fatalf("a burst left %+v", c.window)
 	}
-	d.now, c.window.delay = 2*standing, standing
+	d.now, c.window.delay, c.window.lateUntil = 2*standing, standing, lateMemory
 	ask("t:same", "t:same")
 	if failed := d.failed.list; len(failed) != 2 || !errors.Is(failed[1].err, ErrOverloaded) {
 		t.Errorf("%d of two reads were shed", len(failed))
@@ -43,6 +43,29 @@ func TestBehindAStandingQueueEveryReadIsShedAtOnce(t *testing.T) {
 	}
 }
 
+// A process that has stalled for 300 ms makes all the reads of that time at once, and then goes on at 10,000 a second.
+func TestABurstIsNotShedWhileRepliesComeInTime(t *testing.T) {
+	const roundTrip = 120 * time.Millisecond
+	d := newDispatcher(Options{MaxReads: 10_000, HedgeAfter: time.Hour, Timeout: time.Second})
+	c := d.attach("a:1", new(link.Link), wire.Topology{Self: "a", Nodes: []placement.Node{{ID: "a", Addr: "a:1", State: placement.Active}}})
+	asked := 0
+	for _, reads := range []int{3000, 1200, 1200, 1200, 1200, 1200} {
+		for range reads {
+			asked++
+			d.admit(&query{receiver: ignore{}, key: fmt.Sprint("t:", asked), submitted: d.now, deadline: d.now + time.Second}, &d.failed)
+		}
+		d.now += roundTrip
+		for c.window.inFlight > 0 {
+			c.window.replied(roundTrip)
+		}
+		c.window.adapt(d.now, time.Second)
+		d.release(c, &d.failed)
+	}
+	if shed := len(d.failed.list); shed > 0 || c.window.held > 0 {
+		t.Errorf("of %d reads %d were shed, and %d are still held", asked, shed, c.window.held)
+	}
+}
+
 // Each round trip, every client sends its whole window to a node that serves 250,000 reads a second.
 func TestWindowsSettleWhereTheNodeIsBusyAndItsRepliesAreInTime(t *testing.T) {
 	for _, clients := range []int{1, 20, 200, 5000} {
@@ -52,7 +75,7 @@ func TestWindowsSettleWhereTheNodeIsBusyAndItsRepliesAreInTime(t *testing.T) {
 			for w.inFlight > 0 {
 				w.replied(delay)
 			}
-			w.adapt(time.Second)
+			w.adapt(0, time.Second)
 		}
 		if delay < 25*time.Millisecond || delay > 700*time.Millisecond {
 			t.Errorf("%d clients have windows of %d, and replies take %v", clients, w.size, delay)
@@ -67,7 +90,7 @@ func TestADelayThatIsNoQueueLeavesTheWindowOpen(t *testing.T) {
 			for w.inFlight = w.size; w.inFlight > 0; {
 				w.replied(delay)
 			}
-			w.adapt(time.Second)
+			w.adapt(0, time.Second)
 		}
 		if w.size < least {
 			t.Errorf("with replies that always take %v, the window is %d", delay, w.size)
