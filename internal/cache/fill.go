@@ -104,6 +104,11 @@ func (s *fills) sendWant(now clock.Instant, wq *queue) (again clock.Instant) {
 	}
 	if w.sent == 0 {
 		w.to, w.first = s.keepers.GuardFor(wq.key), now
+	} else if now.Sub(w.sent) >= protocol.WantRepeat {
+		if other := s.keepers.Overdue(now, w.to); other != nil {
+			s.withdraw(now, wq)
+			w.to = other
+		}
 	}
 	w.to.Await(now)
 	// The guard forgets a want whose readers have all given up, and knows nothing of later ones.

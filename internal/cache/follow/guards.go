@@ -20,6 +20,8 @@ const (
 	// A link is congested once its round trips take this much longer than its quickest. Long before a backlog, the
 	// node then does without the fills that it can get from their homes.
 	congestedBy = 40 * time.Millisecond
+	// A guard is given another's wants only if it has left none unanswered for overdueMemory.
+	overdueMemory = 500 * time.Millisecond
 )
 
 // pulse tells a keeper that has stopped from one that has nothing to say.
@@ -152,6 +154,21 @@ func (ks *Keepers) GuardFor(key string) *Link {
 		return second
 	}
 	return first
+}
+
+// Overdue notes that a guard has left a want unanswered until it had to be repeated, and returns another to ask instead, or nil.
+// A guard that answers polls may yet be too slow for its half of the keys, or be waiting for a member. If the
+// origin limit is what they lack, both guards leave wants unanswered, and each want stays where it is.
+func (ks *Keepers) Overdue(now clock.Instant, guard *Link) *Link {
+	guard.overdueAt = now
+	other := ks.Guard
+	if other == guard {
+		other = ks.otherGuard
+	}
+	if !ks.IsGuard(other) || (other.overdueAt != 0 && now.Sub(other.overdueAt) < overdueMemory) {
+		return nil
+	}
+	return other
 }
 
 // IsGuard reports whether a keeper, which may be nil, is one to ask for fills.

@@ -70,3 +70,18 @@ func TestAKeeperThatStoodAsideReturnsWhenItHasMendedOrIsNeeded(t *testing.T) {
 		w.slowDown(slow, 0)
 	})
 }
+
+// Such a keeper answers every poll at once, so no node finds it slow.
+func TestAGuardThatIsSlowToReachItsMembersLosesItsWantsToTheOther(t *testing.T) {
+	t.Parallel()
+	calls := &crowd{clients: 10, keys: 1, perSecond: 1800}
+	scarce(t, 1, 4000, func(w *World) {
+		for _, m := range w.store.Shards[0].Members {
+			w.network.slow[path{from: w.keeper(0), member: m}] = 90 * ms
+		}
+		w.pass(2 * second)
+	}, calls)
+	if calls.failed > 0 {
+		t.Error("reads were refused, with permits to spare")
+	}
+}
