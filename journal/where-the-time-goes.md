@@ -98,3 +98,9 @@ Inside a warm node, half of the hits took 0.1 ms and 99% about 3 ms. Half of the
   We suspect [probation](slow-nodes.md), which makes clients leave a node that stalls, but have not tested that.
 - **A warm node sends 160 MB/s, where answers and feed need 100.** Even a bare round trip then takes 16 ms, so nearly all reads count as late.
 - **A node takes 2.5 cores,** of which system calls are 23%. No other function reaches a tenth.
+
+## Why a lost zone costs so much
+
+**The question.** A second look at those samples clears probation: the busiest nodes were the freshest, and clients went to them because the others refused.
+Three seconds after the loss every node's CPU time doubled, and two profiles show over a third of it in Go's collector and allocator. Is the heap's limit the cause of the collapse, and what fills the heap?
+One machine cannot give thirteen nodes this feed, these reads and 21 failovers at once. So the same machines run the zone's loss with the limit and without it.
