@@ -1,9 +1,12 @@
 package node
 
 import (
+	"context"
+	"os"
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
+	"time"
 
 	"github.com/freshet/freshet/internal/config"
 )
@@ -25,6 +28,10 @@ const (
 	mostTaken = 8
 )
 
+// A node with many rows has many reads, and in a fault its garbage trebles. So it gives the collector
+// that same part of its memory past smallNode, up to mostSlack. See journal/room-for-garbage.md.
+const smallNode, mostSlack = 1 << 30, 384 << 20
+
 // budget divides a node's memory setting.
 type budget struct {
 	rows int64
@@ -33,26 +40,42 @@ type budget struct {
 }
 
 func budgetOf(cfg *config.Node) budget {
-	taken := min(int64(max(0, len(cfg.Spec.Shards)-usualShards))*bytesPerShard, cfg.Memory/mostTaken)
-	return budget{rows: cfg.Memory - taken, logs: taken / 2, heap: taken}
+	forShards := min(int64(max(0, len(cfg.Spec.Shards)-usualShards))*bytesPerShard, cfg.Memory/mostTaken)
+	slack := min(max(0, cfg.Memory-smallNode)/mostTaken, mostSlack)
+	taken := min(forShards+slack, cfg.Memory/mostTaken)
+	return budget{rows: cfg.Memory - taken, logs: forShards / 2, heap: taken}
 }
 
 // operatorsLimit is GOMEMLIMIT, or practically none.
 var operatorsLimit = debug.SetMemoryLimit(-1)
 
-// heapBound has the collector run early rather than let garbage take the node past its memory.
+// heapTick is how often the limit follows the live heap.
+const heapTick = 100 * time.Millisecond
+
+// boundHeap has the collector use the room that a budget gives it, and run early rather than let garbage take the node past that.
+// It runs by itself, since the limit must rise just when the node is too busy for its chores.
+func boundHeap(b budget) (stop func()) {
+	h := heapBound{room: heapBytes + b.heap}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(int(100 * min(h.room, heapBytes+mostSlack) / heapBytes))
+	}
+	return repeat(heapTick, func(context.Context) {
+		sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		metrics.Read(sample)
+		debug.SetMemoryLimit(min(operatorsLimit, h.limit(int64(sample[0].Value.Uint64()))))
+	})
+}
+
 type heapBound struct {
-	// extra is the budget's heap.
-	extra int64
-	// live holds the last sizes of the live heap. Their least leaves out the garbage of a burst.
+	room int64
+	// live holds the last sizes of the live heap.
 	live [20]int64
 	next int
 }
 
-// adjust keeps the limit above what is really in use, or the collector would never stop.
-func (h *heapBound) adjust() {
-	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(sample)
-	h.live[h.next], h.next = int64(sample[0].Value.Uint64()), (h.next+1)%len(h.live)
-	debug.SetMemoryLimit(min(operatorsLimit, max(heapBytes+h.extra, slices.Min(h.live[:])*3/2+otherBytes)))
+// limit stays well above what is in use, or the collector would never stop. The least of the last sizes leaves out
+// the garbage of a burst. The newest counts too, for less, so that a heap which grows never meets its limit.
+func (h *heapBound) limit(live int64) int64 {
+	h.live[h.next], h.next = live, (h.next+1)%len(h.live)
+	return max(h.room, otherBytes+max(slices.Min(h.live[:])*3/2, live*5/4))
 }

@@ -18,3 +18,21 @@ func TestALargeStoresLogsComeOutOfTheMemorySetting(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALargeNodeGivesTheCollectorRoomFromItsRows(t *testing.T) {
+	const mib = 1 << 20
+	for memory, heap := range map[int64]int64{256: 0, 1024: 0, 2048: 128, 4096: 384, 12288: 384} {
+		if b := budgetOf(&config.Node{Memory: memory * mib}); b.heap != heap*mib || b.logs != 0 {
+			t.Errorf("%d MiB are divided as %+v, want %d MiB for the heap", memory, b, heap)
+		}
+	}
+}
+
+func TestAHeapThatGrowsKeepsRoomForGarbage(t *testing.T) {
+	h := heapBound{room: heapBytes}
+	for live := int64(10 << 20); live < 400<<20; live += 5 << 20 {
+		if garbage := h.limit(live) - otherBytes - live; garbage < live/4 {
+			t.Fatalf("a live heap of %d MiB has %d MiB for garbage", live>>20, garbage>>20)
+		}
+	}
+}

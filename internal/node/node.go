@@ -49,7 +49,6 @@ type node struct {
 
 	loop      *reactor.Loop
 	memory    *memory.Memory
-	heap      heapBound
 	shared    *share.Shared
 	cache     *cache.Cache
 	dataDir   *datadir.Dir
@@ -127,7 +126,8 @@ func run(ctx context.Context, cfg *config.Node, logger *slog.Logger, rig Rig) er
 		memory: shared.Memory, shared: shared, loop: loop, dataDir: dataDir, rig: rig}
 	defer n.memory.Close()
 	defer loop.Close()
-	n.heap.extra, n.keepers.memory.Extra = budget.heap, int(budget.logs)
+	defer boundHeap(budget)()
+	n.keepers.memory.Extra = int(budget.logs)
 	n.ticker, n.keepers.standIns = newTicker(n), map[keyspace.Shard]standIn{}
 	n.mesh = peer.New(peer.Options[protocol.Message]{
 		Self: n.id, Credentials: peerCredentials(cfg), Starting: true, Loop: loop, Receive: n.receive, Discarded: n.noteEdition,

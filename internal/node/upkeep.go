@@ -117,7 +117,6 @@ func (n *node) doChores(ctx context.Context) {
 			n.follow(view)
 		case <-chores:
 			now := clock.Now()
-			n.heap.adjust()
 			n.compareEdition(now, protocol.Edition{})
 			n.keepers.review(n, now)
 			n.makeUpForLosses(now)
