@@ -80,7 +80,7 @@ func (s *script) Probe(member int, q origin.Question) {
 func (s *script) OpenStream(id StreamID, member int) {
 	s.streamID, s.source, s.started = id, member, false
 }
-func (s *script) CloseStream(StreamID)                  { s.source = -1 }
+func (s *script) CloseStream(StreamID, error)           { s.source = -1 }
 func (s *script) Confirm(_ StreamID, lsn wal.LSN)       { s.confirmed = lsn }
 func (s *script) Redial(member int, sent clock.Instant) { s.dials[member] = sent }
 func (s *script) ReadRecord(sent clock.Instant)         { s.readSent = sent }

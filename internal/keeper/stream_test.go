@@ -20,10 +20,10 @@ type pestered struct {
 	streams, forcedRecords int
 }
 
-func (p *pestered) Probe(int, origin.Question) { p.probed = true }
-func (p *pestered) CloseStream(StreamID)       {}
-func (p *pestered) Redial(int, clock.Instant)  {}
-func (p *pestered) ForceRecord(int)            { p.forcedRecords++ }
+func (p *pestered) Probe(int, origin.Question)  { p.probed = true }
+func (p *pestered) CloseStream(StreamID, error) {}
+func (p *pestered) Redial(int, clock.Instant)   {}
+func (p *pestered) ForceRecord(int)             { p.forcedRecords++ }
 
 func (p *pestered) OpenStream(id StreamID, _ int) {
 	p.opened, p.stream = true, id
@@ -82,7 +82,7 @@ const lagging, current = 1, 2
 
 func (s *trio) Probe(member int, _ origin.Question) { s.probed[member] = true }
 func (s *trio) OpenStream(id StreamID, member int)  { s.stream, s.opening, s.asked = id, member, true }
-func (s *trio) CloseStream(StreamID)                {}
+func (s *trio) CloseStream(StreamID, error)         {}
 func (s *trio) Confirm(StreamID, wal.LSN)           {}
 func (s *trio) Redial(int, clock.Instant)           {}
 func (s *trio) ForceRecord(int)                     {}

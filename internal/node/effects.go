@@ -82,7 +82,7 @@ func (r *runner) ForceRecord(primary int) {
 // OpenStream implements keeper.Effects.
 func (r *runner) OpenStream(id keeper.StreamID, member int) {
 	r.queries[postgres.Stream]++
-	ctx, cancel := context.WithCancel(r.ctx)
+	ctx, cancel := context.WithCancelCause(r.ctx)
 	target := r.target(member)
 	sink := &streamSink{now: clock.Now, runner: r, id: id, cancel: cancel, logger: r.logger.With("member", target.Config().Name)}
 	r.stream = sink
@@ -92,7 +92,7 @@ func (r *runner) OpenStream(id keeper.StreamID, member int) {
 		target.Loop = task
 		err := r.node.runStream(ctx, target, sink)
 		if ctx.Err() != nil {
-			sink.logger.Info("stream closed")
+			sink.logger.Info("stream closed", "reason", context.Cause(ctx))
 		} else if last := r.streamFailure.Swap(new(err.Error())); last == nil || *last != err.Error() {
 			sink.logger.Warn("stream ended", "error", err)
 		}
@@ -101,7 +101,7 @@ func (r *runner) OpenStream(id keeper.StreamID, member int) {
 }
 
 // CloseStream implements keeper.Effects.
-func (r *runner) CloseStream(keeper.StreamID) { r.stream.cancel() }
+func (r *runner) CloseStream(_ keeper.StreamID, why error) { r.stream.cancel(why) }
 
 // Confirm implements keeper.Effects.
 func (r *runner) Confirm(_ keeper.StreamID, lsn wal.LSN) { r.stream.confirmable.Store(uint64(lsn)) }

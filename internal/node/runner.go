@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -36,7 +37,7 @@ type runner struct {
 	listedAt clock.Instant
 
 	ctx           context.Context //nolint:containedctx // the keeper's effects outlive the calls that start them
-	cancel        context.CancelFunc
+	cancel        context.CancelCauseFunc
 	workers       sync.WaitGroup
 	probes        []*requests
 	filled        filledLeases
@@ -67,7 +68,7 @@ func startRunner(n *node, view *cluster.View, cfg keeper.Config) *runner {
 	spec := view.Spec
 	r := &runner{node: n, spec: spec, shard: cfg.Shard, config: cfg, told: cfg, toldSerial: view.Serial, logger: n.logger.With("shard", cfg.Shard)}
 	r.tables.Store(&spec.Tables)
-	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.ctx, r.cancel = context.WithCancelCause(context.Background())
 	targets := map[string]postgres.Target{}
 	for i, member := range cfg.Spec.Members {
 		target := postgres.Target{Spec: spec, Shard: cfg.Shard, Member: i, Node: string(n.id), Logins: n.cluster.Logins}
@@ -151,10 +152,12 @@ func (r *runner) status() keeper.Status {
 	return r.keeper.Status(clock.Now())
 }
 
+var errStopped = errors.New("the keeper has stopped")
+
 // stop waits for the workers, which run events themselves, so it must not be called from one.
 func (r *runner) stop() {
 	r.mu.Lock()
-	r.cancel()
+	r.cancel(errStopped)
 	r.timer.Stop()
 	r.keeper.Close()
 	r.mu.Unlock()

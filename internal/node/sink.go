@@ -18,7 +18,7 @@ import (
 type streamSink struct {
 	runner      *runner
 	id          keeper.StreamID
-	cancel      context.CancelFunc
+	cancel      context.CancelCauseFunc
 	logger      *slog.Logger
 	confirmable atomic.Uint64
 

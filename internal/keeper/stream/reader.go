@@ -20,7 +20,8 @@ import (
 type Effects interface {
 	// OpenStream leads to Started, Progress and Ended.
 	OpenStream(id ID, member int)
-	CloseStream(id ID)
+	// CloseStream says why, for the log.
+	CloseStream(id ID, why error)
 	// Confirm sets the position that the stream may acknowledge to its member. Zero is none.
 	Confirm(id ID, lsn wal.LSN)
 	Scouting
@@ -189,7 +190,7 @@ func (rd *Reader) forked(now clock.Instant, shared wal.LSN) {
 	// What a scout put in front of the log cannot be cut in the middle.
 	// A stream that is still opening may be in a database that has since been replaced.
 	if rd.gaps.forked(shared); shared == 0 || shared < max(rd.log.Base, rd.trust.scouted) {
-		rd.closeStream(now)
+		rd.closeStream(now, errPastFork)
 		rd.log = Log{}
 	}
 	rd.log.Checked = min(rd.log.Checked, shared)

@@ -79,6 +79,14 @@ const (
 	otherKind
 )
 
+func (f fitness) String() string {
+	return [...]string{
+		unfit: "silent or unusable", blocked: "blocked by a long transaction", refusing: "refusing streams", sharedPrimary: "the other keeper's primary",
+		laggingReplica: "a lagging replica", mutedPrimary: "a primary that could wait for the stream", shunned: "resting",
+		sharedReplica: "the other keeper's replica", exposed: "in the other keeper's zone", sameKind: "of the other keeper's kind", otherKind: "the best source",
+	}[f]
+}
+
 func (rd *Reader) fitness(now clock.Instant, member int) fitness {
 	s, p, f := &rd.stream, &rd.members[member], rd.fitnessByProbes(now, member)
 	// A slot that was merely seen is reason to try a member, but none to leave a stream that works.

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/freshet/freshet/internal/keeper/prober"
@@ -75,6 +76,13 @@ type stream struct {
 
 var errOverheld = errors.New("the slot held more WAL than four times max_wal_size; " +
 	"end the oldest open or prepared write transaction, or choose another limit with max_slot_wal_keep_size")
+
+var (
+	errRestarted   = errors.New("the member has restarted")
+	errOffHistory  = errors.New("the member is not on the primary's history")
+	errUnvalidated = fmt.Errorf("none of its commits could be validated for %v", unvalidatedLimit)
+	errPastFork    = errors.New("the log has forked before the position at which it began")
+)
 
 // Open reports whether a stream has started, and not ended.
 func (rd *Reader) Open() bool { return rd.stream.state == open }
@@ -150,16 +158,16 @@ func (rd *Reader) Ended(now clock.Instant, id ID, err error) {
 			p := &rd.members[rd.stream.member]
 			p.shunnedUntil, p.refuses = now.Add(ShunTime), p.refuses || rd.stream.failures >= refuseAfter
 		}
-		rd.closeStream(now)
+		rd.closeStream(now, err)
 		rd.stream.err = err
 	}
 }
 
-func (rd *Reader) closeStream(now clock.Instant) {
+func (rd *Reader) closeStream(now clock.Instant, why error) {
 	if rd.stream.state == closed {
 		return
 	}
-	rd.effects.CloseStream(rd.stream.id)
+	rd.effects.CloseStream(rd.stream.id, why)
 	rd.members[rd.stream.member].slotAt = 0 // it may have been this stream's
 	rd.stream.state, rd.stream.since = closed, now
 	rd.keepUnshown()
@@ -205,12 +213,19 @@ func (rd *Reader) steer(now clock.Instant) {
 	// A source that has just been promoted joins the history once it is named. Until then none of its commits is validated.
 	source := rd.ledger.Member(s.member)
 	promoted := source.Primary && source.History.Descends(rd.ledger.Leadership.History()) && !rd.config.Spec.Members[s.member].Out
-	unsafe := source.Started != s.run || !rd.ledger.Leadership.OnHistory(s.member) && !promoted
-	if unsafe || now.Sub(s.goodAt) > grace || now.Sub(s.checkedAt) > unvalidatedLimit {
-		rd.closeStream(now)
-		return
+	switch {
+	case source.Started != s.run:
+		rd.closeStream(now, errRestarted)
+	case !rd.ledger.Leadership.OnHistory(s.member) && !promoted:
+		rd.closeStream(now, errOffHistory)
+	case now.Sub(s.goodAt) > grace:
+		rd.closeStream(now, fmt.Errorf("for %v the member has been %v, and %s is %v",
+			grace, rd.fitness(now, s.member), rd.config.Spec.Members[best].Name, rd.fitness(now, best)))
+	case now.Sub(s.checkedAt) > unvalidatedLimit:
+		rd.closeStream(now, errUnvalidated)
+	default:
+		rd.forceRecord(now)
 	}
-	rd.forceRecord(now)
 }
 
 // forceRecord gets the primary to write a record: a replica needs one to create a slot, and a probed

@@ -85,7 +85,7 @@ func (r *runner) stop() {
 		r.hangUp(member)
 	}
 	if r.stream != nil {
-		r.CloseStream(r.stream.id)
+		r.CloseStream(r.stream.id, errors.New("the keeper stops"))
 	}
 }
 
@@ -246,9 +246,9 @@ func (r *runner) OpenStream(id keeper.StreamID, member int) {
 }
 
 // CloseStream implements keeper.Effects.
-func (r *runner) CloseStream(keeper.StreamID) {
+func (r *runner) CloseStream(_ keeper.StreamID, why error) {
 	c := r.stream
-	r.world.logf("%s closes its stream on %s", r.node.id, c.member.Name)
+	r.world.logf("%s closes its stream on %s: %v", r.node.id, c.member.Name, why)
 	if c.isCut() {
 		r.world.After(senderTimeout, c.slot.Break)
 	} else {
