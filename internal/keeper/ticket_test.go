@@ -44,8 +44,8 @@ func (s *script) answer(members ...int) {
 	for _, i := range members {
 		if s.probed[i] {
 			sample := s.samples[i]
-			if number := s.questions[i].Page; number != nil {
-				sample.Page = &origin.StatusPage{Number: *number, Run: origin.RunOf(sample.Booted)}
+			if permit := s.questions[i].Page; permit != nil {
+				sample.Page = &origin.StatusPage{Number: permit.Number, Run: origin.RunOf(sample.Booted)}
 			}
 			s.probed[i] = false
 			s.Probed(s.now, i, sample)

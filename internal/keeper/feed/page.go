@@ -26,7 +26,7 @@ type pages struct {
 	booted     origin.ServerTime
 	held       []heldPage
 	// due is the page that the guard is to pay for, if dueNow. The probe that reads it must leave before paidUntil.
-	due       uint64
+	due       origin.PagePermit
 	dueNow    bool
 	paidUntil clock.Instant
 	// askedAt is when the last such probe left.
@@ -83,7 +83,7 @@ func (f *Feed) StepPages(now clock.Instant) {
 		f.alarm.By(allowedAt)
 		return
 	}
-	ps.due, ps.dueNow = oldest.Number, true
+	ps.due, ps.dueNow = origin.PagePermit{Number: oldest.Number}, true
 }
 
 // takePage returns the answer to a node's request, if there is one for a report of the incarnation.
@@ -100,12 +100,13 @@ func (f *Feed) takePage(n *Node, booted origin.ServerTime) *protocol.PageAnswer 
 func (ns *Nodes) PageDue() bool { return ns.pages.dueNow }
 
 // PagePaid says that the guard has, with a permit of some life.
-func (ns *Nodes) PagePaid(now clock.Instant, life time.Duration) {
-	ns.pages.dueNow, ns.pages.paidUntil = false, now.Add(life)
+func (ns *Nodes) PagePaid(now clock.Instant, life time.Duration, void origin.ServerTime) {
+	ps := &ns.pages
+	ps.dueNow, ps.due.Void, ps.paidUntil = false, void, now.Add(life/2) // The other half is for the probe's way there.
 }
 
 // PageToRead is called once for each probe of the primary, and returns its origin.Question.Page.
-func (ns *Nodes) PageToRead(now clock.Instant) *uint64 {
+func (ns *Nodes) PageToRead(now clock.Instant) *origin.PagePermit {
 	ps := &ns.pages
 	if now >= ps.paidUntil {
 		return nil

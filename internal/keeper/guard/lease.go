@@ -110,9 +110,15 @@ func (gd *Guard) payForPage(now clock.Instant) {
 		stretch := gd.stretch(now, primary, payer)
 		payer.take(now, 1, stretch)
 		gd.leases.granted++
-		gd.nodes.PagePaid(now, (PermitLife+stretch)/2) // The other half is for the probe's way there.
+		gd.nodes.PagePaid(now, PermitLife+stretch, gd.void(now, primary, PermitLife+stretch))
 		gd.prober.Urge(now, primary)
 	}
+}
+
+// void is when a permit ends by a member's clock. The member read that before its sample was received, so this errs early.
+func (gd *Guard) void(now clock.Instant, member int, life time.Duration) origin.ServerTime {
+	m := gd.ledger.Member(member)
+	return m.Clock + origin.ServerTime((now.Sub(m.Received) + life).Microseconds())
 }
 
 // stretch is how much longer a permit lasts for a distant member. It must expire before another keeper can take the share over.
@@ -247,9 +253,7 @@ func (gd *Guard) grant(now clock.Instant, d *demand, payer *share, table *origin
 		lease: origin.Lease{
 			ID: ls.lastID, Shard: gd.config.Shard, Key: d.key, Bucket: bucket, Plan: table.Plan,
 			Member: gd.config.Spec.Members[member].FillURL, Booted: m.Booted, Database: m.Database, Primary: m.Primary,
-			Lifetime: life,
-			// The member read its clock before we received the sample, so this errs early.
-			Void: m.Clock + origin.ServerTime((now.Sub(m.Received) + life).Microseconds()),
+			Lifetime: life, Void: gd.void(now, member, life),
 		},
 		terms: protocol.Terms{
 			Member: protocol.Member(member + 1), System: m.History.System, Timeline: m.History.Timeline, Fingerprint: gd.stream.Facts().Catalog.FingerprintOf(table.Name),

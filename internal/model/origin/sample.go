@@ -129,8 +129,8 @@ type Question struct {
 	DDL bool
 	// Shown does the same for Sample.Shown.
 	Shown bool
-	// Page, if set, is the number of a page for a primary with tickets to read. The origin limit has paid for it.
-	Page *uint64
+	// Page, if set, is for a primary with tickets to read.
+	Page *PagePermit
 	// Unhurried says that nothing waits for the answer. To spare an idle member, the probe may then risk a second round trip.
 	Unhurried bool
 }

@@ -47,6 +47,12 @@ func PagesToKeep(notes []TicketNote, next FullXID) (numbers []uint64) {
 	return slices.Compact(numbers)
 }
 
+// PagePermit is the origin limit's leave to read one StatusPage. A member that gets to it after Void does not.
+type PagePermit struct {
+	Number uint64
+	Void   ServerTime
+}
+
 // PageIDs is how many transactions a StatusPage has.
 const PageIDs = 1 << 15
 

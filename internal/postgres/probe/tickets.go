@@ -1,9 +1,11 @@
 package probe
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/freshet/freshet/internal/model/origin"
@@ -33,9 +35,9 @@ func (s *connection) loadTickets(ctx context.Context, ownership *origin.Ownershi
 	}
 	// These come with the very sample that shows the shard empty, since it may be removed before the next.
 	for _, number := range origin.PagesToKeep(tickets.Notes, origin.FullXID(r.number(rows[0][1]))) {
-		page, err := s.readPage(ctx, number)
-		if err != nil {
-			return nil, err
+		page, err := s.readPage(ctx, origin.PagePermit{Number: number, Void: math.MaxInt64})
+		if page == nil {
+			return nil, cmp.Or(err, errShape)
 		}
 		tickets.Pages = append(tickets.Pages, *page)
 	}
@@ -45,24 +47,28 @@ func (s *connection) loadTickets(ctx context.Context, ownership *origin.Ownershi
 // lastPage has the highest id that a bigint can hold. A token can name a later one, which no transaction has.
 const lastPage = 1<<63/origin.PageIDs - 2
 
-// readPage asks a primary that has tickets for a page of statuses.
-func (s *connection) readPage(ctx context.Context, number uint64) (*origin.StatusPage, error) {
-	r, err := s.exchange(ctx, []string{fmt.Sprintf("SELECT freshet.ticket_page(%d)", min(number, lastPage))})
+const pageSQL = `SELECT CASE WHEN extract(epoch FROM clock_timestamp()) * 1000000 <= %d THEN freshet.ticket_page(%d)::text ELSE 'null' END`
+
+// readPage asks a primary that has tickets for a page of statuses. It returns nil if the permit was void by then.
+func (s *connection) readPage(ctx context.Context, permit origin.PagePermit) (*origin.StatusPage, error) {
+	r, err := s.exchange(ctx, []string{fmt.Sprintf(pageSQL, permit.Void, min(permit.Number, lastPage))})
 	if err != nil {
 		return nil, err
 	}
-	page := new(origin.StatusPage)
-	if err := json.Unmarshal([]byte(r.row(1)[0]), page); err != nil || page.Run != origin.RunOf(s.booted) {
+	var page *origin.StatusPage
+	switch err := json.Unmarshal([]byte(r.row(1)[0]), &page); {
+	case err != nil, page != nil && page.Run != origin.RunOf(s.booted):
 		return nil, errShape
+	case page != nil:
+		page.Number = permit.Number
 	}
-	page.Number = number
 	return page, nil
 }
 
 // page answers origin.Question.Page. It returns nil unless the session has shown a primary with tickets.
-func (p *Prober) page(ctx context.Context, number *uint64) (*origin.StatusPage, error) {
-	if number == nil || p.known.marks.session != p.session || p.known.tickets == nil {
+func (p *Prober) page(ctx context.Context, permit *origin.PagePermit) (*origin.StatusPage, error) {
+	if permit == nil || p.known.marks.session != p.session || p.known.tickets == nil {
 		return nil, nil
 	}
-	return p.session.readPage(ctx, *number)
+	return p.session.readPage(ctx, *permit)
 }

@@ -3,6 +3,7 @@ package probe
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/lab/released"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
@@ -55,9 +56,13 @@ func TestAPrimaryTellsAllThatItTakesToMeetAndJudgeTickets(t *testing.T) {
 		t.Fatalf("the verdict is %v by %+v", verdict, notes)
 	}
 	page := func(number uint64) *ticket.Page {
-		s, err := p.Ask(t.Context(), origin.Question{Page: &number})
+		s, err := p.Ask(t.Context(), origin.Question{Page: &origin.PagePermit{Number: number, Void: math.MaxInt64}})
 		shardtest.Must(t, err)
 		return s.Page
+	}
+	late := origin.PagePermit{Number: unfinished.ID.Page(), Void: origin.ServerTime(time.Now().Add(-time.Second).UnixMicro())}
+	if s, err := p.Ask(t.Context(), origin.Question{Page: &late}); err != nil || s.Page != nil {
+		t.Errorf("a void permit read a page, or failed the probe: %v", err)
 	}
 	judge := func(notes []ticket.Note, page *ticket.Page) {
 		t.Helper()
@@ -84,7 +89,7 @@ func TestASessionNoticesTheSetUpThatBringsTickets(t *testing.T) {
 	shard.Exec(shardtest.Trips)
 	shard.Exec(released.Format5.SetUp(t, 0))
 	p := open(t, shard, shard.Primary())
-	if s, err := p.Ask(t.Context(), origin.Question{Page: new(uint64)}); err != nil || s.Tickets != nil || s.Page != nil {
+	if s, err := p.Ask(t.Context(), origin.Question{Page: &origin.PagePermit{Void: math.MaxInt64}}); err != nil || s.Tickets != nil || s.Page != nil {
 		t.Fatalf("under format 5: %+v, %v", s.Tickets, err)
 	}
 	shard.SetUp("SELECT")

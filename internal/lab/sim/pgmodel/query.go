@@ -68,8 +68,8 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 	var s origin.Sample
 	var straddled bool
 	m.query(func() {
-		if question.Page != nil && m.primary && !m.shard.NoTickets {
-			s.Page = m.TicketPage(*question.Page)
+		if question.Page != nil && m.primary && !m.shard.NoTickets && m.now() <= question.Page.Void {
+			s.Page = m.TicketPage(question.Page.Number)
 			m.shard.store.observer.OriginRead(m.shard)
 		}
 		straddled = m.straddled(m.tip().after.catalog)
