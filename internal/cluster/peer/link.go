@@ -55,7 +55,7 @@ func (m *Mesh[M]) newLink(node placement.Node) *link[M] {
 func (l *link[M]) loopBack() {
 	l.setOutlet(&outlet[M]{open: func() bool { return true }, write: func(b batch[M]) {
 		l.mesh.options.Receive(l.to, b.messages)
-		l.queue.recycle(b.messages)
+		l.queue.recycle(b)
 	}})
 	defer l.setOutlet(nil)
 	for {
@@ -210,9 +210,7 @@ func (l *link[M]) outletTo(ctx context.Context, conn net.Conn, end context.Cance
 	return &outlet[M]{open: func() bool { return !busy.Load() && !eager.BackedUp() }, write: func(b batch[M]) {
 		if b.bytes < largeBatch {
 			writeBatch(l.mesh.codec, b.messages, write)
-			if b.messages != nil {
-				l.queue.recycle(b.messages)
-			}
+			l.queue.recycle(b)
 			return
 		}
 		busy.Store(true)

@@ -29,8 +29,8 @@ type queue[M any] struct {
 	batches []batch[M]
 	bytes   int
 	closed  bool
-	// spare is the memory of a batch that has been written.
-	spare []M
+	// spares has the room of batches that have been written.
+	spares sync.Pool
 }
 
 type batch[M any] struct {
@@ -42,6 +42,8 @@ type batch[M any] struct {
 	ahead int
 	// payloads are not part of own.
 	payloads [][]byte
+	// home is where the batch goes back to, to be used again.
+	home *batch[M]
 }
 
 func (q *queue[M]) push(message M, size, shared int, payload []byte, overtakes bool) {
@@ -72,7 +74,11 @@ func (q *queue[M]) batchFor(overtakes bool) *batch[M] {
 	}
 	if i < 0 || (!overtakes && q.batches[i].bytes-q.batches[i].ahead >= othersBytes) {
 		i = len(q.batches)
-		q.batches, q.spare = append(q.batches, batch[M]{messages: q.spare, begun: clock.Now()}), nil
+		spare, ok := q.spares.Get().(*batch[M])
+		if !ok {
+			spare = new(batch[M])
+		}
+		q.batches = append(q.batches, batch[M]{messages: spare.messages, payloads: spare.payloads, begun: clock.Now(), home: spare})
 	}
 	return &q.batches[i]
 }
@@ -116,13 +122,13 @@ func (q *queue[M]) take() (first batch[M]) {
 	return first
 }
 
-// recycle takes back the messages of a batch that nobody uses any more.
-func (q *queue[M]) recycle(messages []M) {
-	const mostSpare = 256
-	if clear(messages); cap(messages) <= mostSpare {
-		q.mu.Lock()
-		defer q.mu.Unlock()
-		q.spare = messages[:0]
+// recycle takes back a batch that nobody uses any more.
+func (q *queue[M]) recycle(b batch[M]) {
+	if b.home != nil {
+		clear(b.messages)
+		clear(b.payloads)
+		b.home.messages, b.home.payloads = b.messages[:0], b.payloads[:0]
+		q.spares.Put(b.home)
 	}
 }
 
@@ -130,6 +136,7 @@ func (q *queue[M]) recycle(messages []M) {
 func (q *queue[M]) discard() (count int) {
 	for batch := q.take(); batch.messages != nil; batch = q.take() {
 		count += len(batch.messages)
+		q.recycle(batch)
 	}
 	return count
 }
