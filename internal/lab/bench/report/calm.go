@@ -60,7 +60,36 @@ func (res *Result) followPeriods(w *workload.Workload) {
 	for i := range res.Faults {
 		f := &res.Faults[i]
 		f.LostWhenCalm = res.Calm.Late * (f.until - f.At.Duration()).Seconds()
+		if res.Calm.Bare.Count > 0 && len(f.Affected(r.Run.Shards)) == r.Run.Shards {
+			f.Slow = r.slowCost(w, f, slowTrips*res.Calm.Bare.P99, calm)
+		}
 	}
+}
+
+// slowTrips is how many of the network's slowest round trips a read may take.
+const slowTrips = 3
+
+// SlowCost is a fault's lost traffic by a limit that suits the network. Where many round trips take over OnTime, FaultCost.Lost shows nothing.
+// It counts single gets, in the whole periods that the fault touches.
+type SlowCost struct {
+	// Limit is slowTrips times the calm p99 of a bare round trip.
+	Limit        Millis  `json:"limit_ms"`
+	Lost         float64 `json:"lost_s"`
+	LostWhenCalm float64 `json:"calm_lost_s"`
+}
+
+func (r *Record) slowCost(w *workload.Workload, f *FaultCost, limit Millis, calm []time.Duration) *SlowCost {
+	cost, length := &SlowCost{Limit: limit}, periodLength(w)
+	var whenCalm Histogram
+	for _, from := range calm {
+		whenCalm.merge(&r.Traffic.Periods[from/length].Single)
+	}
+	for from := f.At.Duration().Truncate(length); from < f.until; from += length {
+		seconds := (min(from+length, w.Duration.Duration()) - from).Seconds()
+		cost.Lost += seconds * r.Traffic.Periods[from/length].Single.shareOver(limit)
+		cost.LostWhenCalm += seconds * whenCalm.shareOver(limit)
+	}
+	return cost
 }
 
 func (r *Record) stretch(w *workload.Workload, starts ...time.Duration) (s Stretch) {

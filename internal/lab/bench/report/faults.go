@@ -31,6 +31,8 @@ type FaultCost struct {
 	LostElsewhere float64 `json:"others_lost_s"`
 	// LostWhenCalm is what as long a time loses with no fault.
 	LostWhenCalm float64 `json:"calm_lost_s"`
+	// Slow is set for a fault of all shards, in a run that timed bare round trips.
+	Slow *SlowCost `json:"slow,omitempty"`
 	// OriginRise is origin reads as a share of keys asked for, less the same in the 5 s before.
 	OriginRise float64 `json:"origin_rise"`
 	// Recovery is the time from the fault's end until the shards absorb 95% for 3 s in a row. It is

@@ -48,6 +48,17 @@ func (h *Histogram) Percentile(p float64) Millis {
 	return Millis(micros) / 1000
 }
 
+// shareOver returns the share of the latencies that exceed a limit.
+func (h *Histogram) shareOver(limit Millis) float64 {
+	var over int64
+	for _, bar := range h.counts().Distribution() {
+		if Millis(bar.From)/1000 > limit {
+			over += bar.Count
+		}
+	}
+	return ratio(over, h.counts().TotalCount())
+}
+
 // Latency sums up a histogram.
 type Latency struct {
 	Count int64  `json:"count"`

@@ -230,3 +230,21 @@ func TestTwiceTheLimitAcrossTheTurnOfASecondIsAViolation(t *testing.T) {
 		t.Errorf("100 reads in 20 ms under a limit of 50: pass is %t, and the peak %d", result.Pass, result.OriginPeak)
 	}
 }
+
+func TestASlowNetworkHasItsOwnLimitForLostTraffic(t *testing.T) {
+	r := record(t, ", faults: [{at_s: 5, do: node_kill, node: 0}]", func(due time.Duration, _ int) time.Duration {
+		switch due / time.Second {
+		case 6:
+			return report.Unanswered
+		case 7, 22:
+			return 70 * ms
+		}
+		return 50 * ms
+	})
+	r.Faults = []report.FaultRun{{Started: 5, Ended: 5}}
+	r.Traffic.RoundTrip(time.Second, 20*ms)
+	cost := judge(t, r).Faults[0]
+	if slow := cost.Slow; cost.Lost != 10 || math.Abs(slow.Lost-2) > 1e-9 || math.Abs(slow.LostWhenCalm-0.5) > 1e-9 {
+		t.Errorf("lost %g s, and %+v", cost.Lost, slow)
+	}
+}

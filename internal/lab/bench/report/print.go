@@ -75,6 +75,9 @@ func (res *Result) String() string {
 	}
 	for _, f := range res.worstFaults(12) {
 		line("fault", "%s at %g s: %.3f s lost, %.2f%% refused, origin reads %+.2f%%", f.Fault, f.At, f.Lost, 100*f.Refused, 100*f.OriginRise)
+		if slow := f.Slow; slow != nil && slow.Limit > Millis(OnTime.Milliseconds()) {
+			line("", "against %v, which suits this network: %.3f s lost, and %.3f in as long a calm", slow.Limit, slow.Lost, slow.LostWhenCalm)
+		}
 		if f.Do == workload.AllNodesRestart || f.Do == workload.AllNodesKill {
 			line("", "%.2f s of traffic refused, beyond an outage of %g s", f.RefusedBeyondOutage, outage(f.Fault))
 		}
