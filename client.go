@@ -7,6 +7,7 @@ import (
 
 	"github.com/freshet/freshet/internal/client/dispatch"
 	"github.com/freshet/freshet/internal/client/local"
+	"github.com/freshet/freshet/internal/client/watch"
 	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/model/token"
 )
@@ -14,6 +15,7 @@ import (
 // Client reads from a Freshet cluster. It is safe for concurrent use.
 type Client struct {
 	dispatcher *dispatch.Dispatcher
+	watcher    *watch.Watcher
 	// local is nil without Options.Local.
 	local        *local.Reader
 	observe      func(Observation)
@@ -39,11 +41,13 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("freshet: connect: %w", err)
 	}
+	c.watcher = watch.New(c.dispatcher)
 	return c, nil
 }
 
 // Close ends waiting reads with ErrClosed, and closes all connections.
 func (c *Client) Close() {
+	c.watcher.Close()
 	if c.local != nil {
 		c.local.Close()
 	}

@@ -5,7 +5,6 @@ import (
 	"bufio"
 	"encoding/json"
 	"errors"
-	"io"
 	"net"
 	"strings"
 	"sync"
@@ -28,6 +27,8 @@ type Fake struct {
 	t       testing.TB
 	mu      sync.Mutex
 	answers map[string]wire.Answer
+	// changed is closed, and replaced, at each change.
+	changed chan struct{}
 }
 
 // New starts a Fake, which stops when the test ends.
@@ -38,7 +39,7 @@ func New(t testing.TB) *Fake {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = listener.Close() })
-	f := &Fake{t: t, answers: map[string]wire.Answer{}}
+	f := &Fake{t: t, answers: map[string]wire.Answer{}, changed: make(chan struct{})}
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			go f.serve(conn)
@@ -79,7 +80,7 @@ func (f *Fake) checkRow(key, row string) {
 func (f *Fake) Delete(key string) { f.put(key, wire.Answer{Status: read.Absent}) }
 
 // Fail makes reads of a key fail with freshet.ErrRefused, ErrInvalid or ErrWriteLost, until the
-// next Set or Delete.
+// next Set or Delete. Its watches get ErrNotCurrent in place of ErrRefused.
 func (f *Fake) Fail(key string, err error) {
 	f.t.Helper()
 	answer := wire.Answer{Reason: "the test said so"}
@@ -100,6 +101,8 @@ func (f *Fake) put(key string, answer wire.Answer) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.answers[key] = answer
+	close(f.changed)
+	f.changed = make(chan struct{})
 }
 
 func (f *Fake) answer(get *wire.Get) wire.Answer {
@@ -120,12 +123,14 @@ func (f *Fake) answer(get *wire.Get) wire.Answer {
 
 func (f *Fake) serve(conn net.Conn) {
 	defer conn.Close()
-	if _, err := io.ReadFull(conn, wire.AppendUpgrade(nil, "")); err != nil {
-		return
+	// The upgrade has five lines, of which the last is the version.
+	input, version := bufio.NewReader(conn), ""
+	for range 5 {
+		version, _ = input.ReadString('\n')
 	}
 	self := placement.Node{ID: "fake", Addr: conn.LocalAddr().String(), State: placement.Active}
 	reply := wire.AppendTopology([]byte(wire.Reply), wire.Topology{Self: self.ID, Nodes: []placement.Node{self}})
-	frames := bufio.NewScanner(conn)
+	frames := bufio.NewScanner(input)
 	frames.Split(func(data []byte, _ bool) (int, []byte, error) {
 		_, size, err := wire.Next(data)
 		if err != nil || size > len(data) {
@@ -133,6 +138,12 @@ func (f *Fake) serve(conn net.Conn) {
 		}
 		return size, data[:size], nil
 	})
+	if strings.TrimSpace(version) == wire.WatchVersion {
+		_, _ = conn.Write(reply) // A failure ends the frames too.
+		frames.Buffer(nil, 2*wire.MaxGetBytes)
+		f.serveWatches(conn, frames)
+		return
+	}
 	for {
 		if _, err := conn.Write(reply); err != nil || !frames.Scan() {
 			return

@@ -94,6 +94,7 @@ type Cache struct {
 	warmer    *warm.Warmer
 	siblings  *sibling.Siblings
 	room      room.Gauge
+	listener  atomic.Pointer[Listener]
 }
 
 var _ Reader = (*Cache)(nil)

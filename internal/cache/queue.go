@@ -303,6 +303,7 @@ func (s *waiting) GuardsChanged(now clock.Instant) {
 
 // Fed retries the queues that a piece of feed may have helped.
 func (s *waiting) Fed(now clock.Instant, feed *protocol.Feed, wasBehind bool) {
+	s.cache.tellListener(feed.Commits)
 	if len(s.queues) == 0 {
 		return
 	}

@@ -1,6 +1,8 @@
 package cache
 
 import (
+	"time"
+
 	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/clock"
@@ -37,10 +39,12 @@ type Read struct {
 	Room Room
 	// Arrived is a reading of the clock taken after the request was received.
 	Arrived clock.Instant
+	// Lasts is as in board.Read.
+	Lasts time.Duration
 }
 
 func (r *Read) terms() *fresh.Read {
-	return &fresh.Read{Key: r.Key, Token: r.Token, Mode: r.Mode, Arrived: r.Arrived}
+	return &fresh.Read{Key: r.Key, Token: r.Token, Mode: r.Mode, Arrived: r.Arrived, Lasts: r.Lasts}
 }
 
 // Answer is the result of a read.

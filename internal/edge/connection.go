@@ -270,6 +270,7 @@ func (s *connection) release() {
 // close is the link's last call.
 func (s *connection) close() {
 	s.release()
+	s.endWatches()
 	s.server.forget(s)
 	s.freeBuffers()
 }

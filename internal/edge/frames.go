@@ -35,6 +35,7 @@ type frameState struct {
 	allDescribed *column.Type
 	// known is the last table, with its colon, of which the client was seen to have been told just allDescribed.
 	known []byte
+	watch watchState
 }
 
 // asked is what an answer needs of its get.
@@ -51,7 +52,7 @@ type typeSpan struct{ before, after *column.Type }
 // upgrade serves FRESHET version [password].
 func (s *connection) upgrade(args [][]byte) {
 	switch {
-	case string(args[1]) != wire.Version && string(args[1]) != wire.HoldingsVersion:
+	case !slices.Contains([]string{wire.Version, wire.HoldingsVersion, wire.WatchVersion}, string(args[1])):
 		s.w.Error("NOPROTO this node speaks versions " + wire.Version + " and " + wire.HoldingsVersion + " of the binary protocol")
 	case len(args) > 3 || len(s.queue.replies) > 0:
 		s.w.Error("ERR usage: FRESHET version [password], with no read outstanding")
@@ -109,6 +110,8 @@ func (s *connection) runFrames(input []byte) int {
 		s.shedByClient(uint64(wire.ParsePing(frame.Body)))
 		s.tellClock()
 		s.out.Buf = wire.AppendPong(s.out.Buf, s.server.gauge.load())
+	case frame.Kind == wire.KindWatch:
+		err = s.watchFrame(frame.Body)
 	default:
 		err = fmt.Errorf("a frame of kind %d is malformed or not allowed", frame.Kind)
 	}
@@ -261,7 +264,11 @@ func (s *connection) describeTable(table string, span typeSpan) {
 
 func (s *connection) sendFrames(answered []*waiter) {
 	for _, w := range answered {
-		s.sendAnswer(w.asked, &w.answer)
+		if w.watch != nil {
+			s.sendChanges(w)
+		} else {
+			s.sendAnswer(w.asked, &w.answer)
+		}
 		s.dismiss(w)
 	}
 }

@@ -34,6 +34,8 @@ func (s *connection) fcall(args [][]byte) {
 		} else {
 			s.getMany(rest[1:], rest[0], mode)
 		}
+	case "watch":
+		s.watchCommand(keyCount, rest)
 	case "join":
 		if keyCount != "0" {
 			s.w.Error("ERR usage: FCALL_RO join 0 token...")
@@ -47,7 +49,7 @@ func (s *connection) fcall(args [][]byte) {
 			s.shardOfCommand(rest[0])
 		}
 	default:
-		s.w.Error("ERR Function not found: Freshet has get, get_strict, get_many, get_many_strict, join and shard_of")
+		s.w.Error("ERR Function not found: Freshet has get, get_strict, get_many, get_many_strict, watch, join and shard_of")
 	}
 }
 

@@ -51,6 +51,9 @@ type waiter struct {
 
 	// For the Go client.
 	asked asked
+
+	// watch is set for a call on a set of watches.
+	watch *watchCall
 }
 
 // keyRead is a read of one key.

@@ -166,6 +166,10 @@ func (r *reply) tooLarge() bool {
 }
 
 func (s *connection) complete(r *reply) {
+	if len(r.waiters) == 1 && r.waiters[0].watch != nil {
+		s.completeWatch(r.waiters[0])
+		return
+	}
 	if r.failure == "" && r.tooLarge() {
 		r.failure = s.server.errorFor(&ReplyTooLarge, 0, r.form)
 	}

@@ -28,6 +28,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/cache/watch"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/edge/meter"
 	"github.com/freshet/freshet/internal/model/clock"
@@ -129,6 +130,7 @@ type Server struct {
 	referral  referral
 	counters  counters
 	gauge     gauge
+	watches   *watch.Hub
 	// buffers and waits bound the memory of all connections together.
 	buffers, waits pool
 	// evicting comes before mu. doomed adds up the connections' fields of that name.
@@ -178,6 +180,7 @@ func New(options Options) *Server {
 	s.options.TLS = new(turns).inTurns(options.TLS)
 	s.buffers.limit, s.waits.limit = cmp.Or(options.buffersBytes, buffersBytes), waitingBytes
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.startWatches()
 	s.tasks.Go(s.keepHouse)
 	return s
 }

@@ -58,6 +58,8 @@ func readReply(in *bufio.Reader) (values []string, err error) {
 			return nil, redisError(text)
 		case line[0] == '*':
 			missing += size
+		case line[0] == ':':
+			values = append(values, text)
 		case size < 0:
 			values = append(values, absent)
 		default:

@@ -1,6 +1,8 @@
 package board
 
 import (
+	"time"
+
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -13,6 +15,8 @@ type Read struct {
 	Mode       read.Mode
 	// Arrived is a reading of the clock taken after the request was received.
 	Arrived clock.Instant
+	// Lasts is how long after that an answer from memory must stay within the staleness bound. Only a watch asks for any time.
+	Lasts time.Duration
 }
 
 // Pass is all of a read's answer but the row. Token's buffer is reused.
@@ -55,7 +59,7 @@ func (b *Board) Hit(slot keyspace.Slot, meta *memory.Meta, r *Read, pass *Pass) 
 		return 0, false
 	}
 	pass.FreshUntil = max(horizon, meta.OwnHorizon).Add(own.usable.get())
-	if r.Arrived >= pass.FreshUntil {
+	if r.Arrived.Add(r.Lasts) >= pass.FreshUntil {
 		return 0, false
 	}
 	if r.Mode == read.Bounded || len(r.Token) == 0 && meta.Upper <= own.settled.get() {

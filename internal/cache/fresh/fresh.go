@@ -167,6 +167,9 @@ func (l *Layout) Satisfy(v *View, e *Evidence, r *Read, pass *Pass) bool {
 	if r.Arrived >= pass.FreshUntil && !flaw.On(flaw.Horizon) || l.Withholds(v) || l.AwaitsDefinition(v.Shard, r.Key) {
 		return false
 	}
+	if fromMemory := e.asked == 0; fromMemory && r.Lasts > 0 && r.Arrived.Add(r.Lasts) >= pass.FreshUntil {
+		return false // A fill is exempt, since the next might be no fresher.
+	}
 	if len(v.Disputed) > 0 && v.Disputed.Has(string(r.Key)) {
 		return false
 	}

@@ -223,7 +223,7 @@ func compareTheBoard(t *testing.T, j jumble, leastWithToken int) {
 			}
 			r := Read{Key: []byte(j.table() + ":1"), Mode: read.Session, Arrived: j.instant(), Token: token.Append(nil, []token.Part{j.part(), j.part()}[:j.IntN(3)])}
 			if j.rarely() {
-				r.Mode = read.Mode(j.IntN(3))
+				r.Mode, r.Lasts = read.Mode(j.IntN(3)), time.Duration(j.IntN(3))*time.Second/2
 			}
 			slot, pass := keyspace.Slot(j.IntN(2)), new(Pass)
 			id, usual := k.Board.Hit(slot, &meta, &r, pass)

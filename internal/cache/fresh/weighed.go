@@ -41,7 +41,7 @@ var weighed = map[reflect.Type]weighing{
 	reflect.TypeFor[confinement]():      {"doubts", "tables said saidBy toldAt standings"},
 	reflect.TypeFor[carriage]():         {"uncarried", "gaps"},
 	reflect.TypeFor[definitions]():      {"awaited", "configured"},
-	reflect.TypeFor[Read]():             {"Key Token Mode Arrived", ""},
+	reflect.TypeFor[Read]():             {"Key Token Mode Arrived Lasts", ""},
 	reflect.TypeFor[memory.Meta]():      {"Lower Upper OwnHorizon Timeline Generation Bucket Absent TooLarge List", "Sole"},
 	reflect.TypeFor[token.Part]():       {"Kind Shard Badge Epoch Position Incarnation Exact Backing unread Database ID First End Key", ""},
 }

@@ -42,6 +42,8 @@ type Options struct {
 	TLS      *tls.Config
 	// Socket, if set, is the path of the node's Unix socket. It is used in place of the address, and has no TLS.
 	Socket string
+	// Watches asks for a node that has those.
+	Watches bool
 	// Choices, if set, replaces all that with a list to try in turn, which is asked for at each dial.
 	Choices func() []Options
 }
@@ -91,7 +93,7 @@ func dial(ctx context.Context, addr string, options Options) (*Link, wire.Topolo
 		l.stream = tls.Client(buffered{l.socket, bufio.NewReaderSize(l.socket, bufferBytes)}, config)
 	}
 	stop := context.AfterFunc(ctx, l.Close)
-	topology, err := l.upgrade(options.Password)
+	topology, err := l.upgrade(options)
 	if !stop() {
 		err = fmt.Errorf("no reply to %s: %w", wire.Command, ctx.Err())
 	}
@@ -102,8 +104,12 @@ func dial(ctx context.Context, addr string, options Options) (*Link, wire.Topolo
 	return l, topology, nil
 }
 
-func (l *Link) upgrade(password string) (wire.Topology, error) {
-	if err := l.Write(wire.AppendUpgrade(nil, password)); err != nil {
+func (l *Link) upgrade(options Options) (wire.Topology, error) {
+	version := wire.Version
+	if options.Watches {
+		version = wire.WatchVersion
+	}
+	if err := l.Write(wire.AppendUpgradeTo(nil, version, options.Password)); err != nil {
 		if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 			err = fmt.Errorf("%w: %w", ErrRejected, err)
 		}
@@ -119,6 +125,8 @@ func (l *Link) upgrade(password string) (wire.Topology, error) {
 	case strings.HasPrefix(reply, "+OK"):
 	case strings.HasPrefix(reply, "-WRONGPASS"), strings.HasPrefix(reply, "-NOAUTH"):
 		return wire.Topology{}, fmt.Errorf("%w: %q; set Options.Password to the read secret", ErrRejected, strings.TrimSpace(reply))
+	case strings.HasPrefix(reply, "-NOPROTO") && options.Watches:
+		return wire.Topology{}, errors.New("its release has no watches; upgrade it to 0.6 or later")
 	default:
 		return wire.Topology{}, fmt.Errorf("replied %q to %s %s", strings.TrimSpace(reply), wire.Command, wire.Version)
 	}

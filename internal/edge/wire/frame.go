@@ -28,7 +28,12 @@ const (
 
 // AppendUpgrade appends the RESP command that starts the protocol.
 func AppendUpgrade(dst []byte, password string) []byte {
-	words := []string{Command, Version}
+	return AppendUpgradeTo(dst, Version, password)
+}
+
+// AppendUpgradeTo is AppendUpgrade for any version.
+func AppendUpgradeTo(dst []byte, version, password string) []byte {
+	words := []string{Command, version}
 	if password != "" {
 		words = append(words, password)
 	}

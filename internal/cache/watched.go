@@ -1,0 +1,38 @@
+package cache
+
+import (
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+// This file has what package watch needs besides ordinary reads.
+
+// Listener hears of commits once reads reflect them, with the duties of a Caller. It must not keep them.
+// It may hear of one twice, and does not hear of every change.
+type Listener func([]origin.Commit)
+
+// Listen sets the cache's one listener, or with nil removes it.
+func (c *Cache) Listen(listener *Listener) { c.listener.Store(listener) }
+
+func (c *Cache) tellListener(commits []origin.Commit) {
+	if listener := c.listener.Load(); listener != nil && len(commits) > 0 {
+		(*listener)(commits)
+	}
+}
+
+// Owner returns the shard whose queues a read of the key would join, if there is one.
+func (c *Cache) Owner(key string) (id keyspace.Shard, known bool) {
+	l := c.knowledge.Layout()
+	bucket, err := l.Bucket(key)
+	if route := l.Route(bucket); err == nil && route != nil {
+		return route.Shard, true
+	}
+	return 0, false
+}
+
+// ConfirmUse is Confirm for a watch's repeated read. That keeps the entry from eviction, but is no client's hit.
+func (c *Cache) ConfirmUse(h *Hits) bool {
+	confirmed := c.Confirm(h)
+	h.tallies[int(h.shardID)%len(h.tallies)].hits = 0
+	return confirmed
+}
