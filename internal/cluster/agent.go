@@ -62,6 +62,8 @@ type agent struct {
 	lease lease
 	// yieldsUntil ends the wait of a node that goes last.
 	yieldsUntil clock.Instant
+	// warmAt is when the node, while none was in service, first wished to be Active.
+	warmAt clock.Instant
 	// renewed is the last renewal that succeeded.
 	renewed renewal
 	// holder is the lease of a process at another address that had this node's name.

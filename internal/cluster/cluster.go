@@ -235,7 +235,7 @@ func (c *Cluster) Leave(ctx context.Context) error {
 	c.amend(func(r *nodeRecord) {
 		// A Joining node has nothing to hand over, and as Leaving it would attract clients.
 		if serving = r.State != placement.Joining; serving {
-			r.State = placement.Leaving
+			r.State, r.Saving = placement.Leaving, false
 		}
 	})
 	if serving {
@@ -255,7 +255,7 @@ func (c *Cluster) Leave(ctx context.Context) error {
 }
 
 func (c *Cluster) handedOver(r *records) bool {
-	if own, ok := r.nodes[c.self]; ok && own.State != placement.Leaving {
+	if own, ok := r.nodes[c.self]; (ok && own.State != placement.Leaving) || r.lastAreSaving() {
 		return false
 	}
 	target := c.View().Map.Target

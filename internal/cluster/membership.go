@@ -145,6 +145,8 @@ func (a *agent) register(ctx context.Context) error {
 func (a *agent) publishRecord(ctx context.Context) error {
 	o := a.own()
 	wish, _ := a.cluster.wished()
+	var noneInService bool
+	a.state.read(func(r *records) { noneInService = r.noneInService() })
 	switch key := nodeKey(a.cluster.self); {
 	case o.behind:
 		return errBehind
@@ -153,6 +155,8 @@ func (a *agent) publishRecord(ctx context.Context) error {
 	case o.recordRevision == 0:
 		a.log.Warn("this node was removed from the cluster; joining again")
 		return a.register(ctx)
+	case noneInService && wish.State == placement.Active:
+		return a.enterTogether(ctx, o, wish)
 	default:
 		return a.commit(ctx, []clientv3.Cmp{a.unchanged(key, o.recordRevision)}, put(key, wish))
 	}

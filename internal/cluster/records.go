@@ -105,6 +105,8 @@ type nodeRecord struct {
 	// Chooses says that the node knows of `copies: auto`, as those of release 0.5 do not. Advice is its word on that.
 	Chooses bool   `json:"chooses,omitempty"`
 	Advice  advice `json:"advice,omitzero"`
+	// Saving says that a Leaving node has yet to save its rows.
+	Saving bool `json:"saving,omitempty"`
 }
 
 type aliveRecord struct {

@@ -14,6 +14,7 @@ import (
 	"github.com/freshet/freshet/internal/keeper/proof"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/postgres/changes"
 )
 
@@ -25,12 +26,15 @@ const restartStagger = 3 * time.Second
 type keepers struct {
 	running atomic.Pointer[map[keyspace.Shard]*runner]
 	view    *cluster.View
+	// placement says which shards the node keeps. It is the view's, but for a moment after a restart of all nodes.
+	placement *placement.Map
 	// outdated is what the keepers were last told: see editions.
-	outdated  bool
-	farewells farewells
-	standIns  map[keyspace.Shard]standIn
-	memory    keeper.Memory
-	pending   changes.Memory
+	outdated   bool
+	farewells  farewells
+	resumption resumption
+	standIns   map[keyspace.Shard]standIn
+	memory     keeper.Memory
+	pending    changes.Memory
 }
 
 func (ks *keepers) all() map[keyspace.Shard]*runner {
@@ -46,15 +50,17 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 	ks.farewells.follow(n, cmp.Or(ks.view, n.cluster.FirstView()), view)
 	ks.view, ks.outdated = view, n.editions.refusal() != ""
 	now, before, after := clock.Now(), ks.all(), map[keyspace.Shard]*runner{}
+	ks.placement = ks.resumption.keepersMap(now, view.Map)
+	closing := allLeave(view.Map) // A new keeper would be gone before its stream had started.
 	for i, spec := range view.Spec.Shards {
 		shard := keyspace.Shard(i)
-		rank, trial := ks.rank(n.id, view, shard)
-		if rank < 0 {
+		rank, trial := ks.rank(n.id, shard)
+		if rank < 0 || (closing && before[shard] == nil) {
 			continue
 		}
-		cfg := keeper.Config{Shard: shard, Spec: spec, Rank: rank, Trial: trial, Nodes: len(view.Map.Nodes), Map: view.Map, Memory: &ks.memory}
+		cfg := keeper.Config{Shard: shard, Spec: spec, Rank: rank, Trial: trial, Nodes: len(ks.placement.Nodes), Map: view.Map, Memory: &ks.memory}
 		cfg.SharesAddress = view.Spec.SharesAddress(shard)
-		cfg.Zones, cfg.Superseded = view.Map.KeeperZones(shard, n.id), ks.outdated
+		cfg.Zones, cfg.Superseded = ks.placement.KeeperZones(shard, n.id), ks.outdated
 		cfg.Record, cfg.FormerLists = view.Records[shard], view.FormerLists[shard]
 		cfg.Sole = n.config.Load().Etcd == nil
 		beCautious(&cfg, view)
@@ -109,7 +115,7 @@ func beCautious(cfg *keeper.Config, view *cluster.View) {
 // review replaces the keepers whose list of members has changed, when their turn has come, and tells all
 // whether the node is outdated.
 func (ks *keepers) review(n *node, now clock.Instant) {
-	if ks.outdated != (n.editions.refusal() != "") ||
+	if ks.outdated != (n.editions.refusal() != "") || ks.resumption.overdue(now) ||
 		slices.ContainsFunc(slices.Collect(maps.Values(ks.all())), func(r *runner) bool { return r.staleAt != 0 && now >= r.staleAt }) {
 		ks.configure(n, ks.view)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/postgres/doctor"
 )
 
@@ -45,6 +46,13 @@ func (n *node) tryLogins(ctx context.Context) {
 	}
 	accepted := map[keyspace.Shard]bool{}
 	for n.config.Load().Etcd != nil && !n.active(n.cluster.View().Map) {
+		if !n.hearsNodeInService() {
+			// Nobody serves a shard that this node could take over. If all nodes tried every member, the keepers' logins would wait behind them.
+			if !pause(ctx, choreTick/4) {
+				return
+			}
+			continue
+		}
 		cfg := n.config.Load()
 		spec := afterRoll(cfg.Spec, n.cluster.View().Spec)
 		var shards []keyspace.Shard
@@ -60,12 +68,16 @@ func (n *node) tryLogins(ctx context.Context) {
 			accepted[shard] = logins[i].Accepted
 		}
 		n.login.note(shards, logins)
-		select {
-		case <-ctx.Done():
+		if !pause(ctx, loginRetry) {
 			return
-		case <-time.After(loginRetry):
 		}
 	}
+}
+
+func (n *node) hearsNodeInService() bool {
+	return slices.ContainsFunc(n.cluster.View().Map.Nodes, func(other placement.Node) bool {
+		return other.State != placement.Joining && n.mesh.Heard(other.ID)
+	})
 }
 
 // afterRoll returns what is in force once a roll has ended: the file's URLs, with the cluster's marks on them.

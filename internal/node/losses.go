@@ -104,7 +104,7 @@ func (n *node) place(view *cluster.View) {
 		if s.called {
 			called[shard] = view.Map.Reserves(shard)
 		}
-		_, trials[shard] = n.keepers.rank(n.id, view, shard)
+		_, trials[shard] = n.keepers.rank(n.id, shard)
 	}
 	n.losses.trials.Store(&trials)
 	m := view.Map.Without(func(id placement.NodeID) bool { return n.losses.passedOver[id] })

@@ -40,6 +40,9 @@ import (
 // stopTimeout bounds a clean stop: the handover, the referral of stock clients, then the last waiting reads.
 const stopTimeout = 15*time.Second + edge.ReferTime
 
+// lastFlush is how long the last nodes to stop go on sending the answers that they have.
+const lastFlush = 10 * time.Millisecond
+
 type node struct {
 	id      placement.NodeID
 	config  *config.Live
@@ -143,7 +146,7 @@ func run(ctx context.Context, cfg *config.Node, logger *slog.Logger, rig Rig) er
 	options := cluster.Options{
 		Config: cfg, Peers: peers{n, cfg}, Logger: logger, ReachedEtcd: func() { joining.reachedEtcd.Store(true) },
 		CheckChange: doctor.CheckChange, CheckReach: doctor.CheckReach, OtherPrimary: doctor.OtherPrimary, Complete: patroni.Complete,
-		Seat: dataDir.SavedSeat(),
+		Seat: dataDir.SavedSeating().Seat,
 	}
 	stopWaiting := joining.serve(listeners[2].(*net.TCPListener), n.config.ServerTLS(), logger)
 	n.cluster, err = cluster.Join(ctx, options)
@@ -156,6 +159,7 @@ func run(ctx context.Context, cfg *config.Node, logger *slog.Logger, rig Rig) er
 	defer n.keepers.stopAll()
 	defer n.shareOwners()()
 	defer n.sharePasts()()
+	n.keepers.resumeFrom(dataDir.SavedSeating().Nodes, n.id, n.cluster.View().Map)
 	n.follow(n.cluster.View())
 	n.startSaving()
 	defer dataDir.Close()
@@ -190,7 +194,7 @@ func run(ctx context.Context, cfg *config.Node, logger *slog.Logger, rig Rig) er
 		return err
 	case <-ctx.Done():
 		stopKeepingDrops()
-		dataDir.Stop()
+		n.saveLast()
 		n.leave(context.WithoutCancel(ctx))
 		return nil
 	}
@@ -205,6 +209,11 @@ func (n *node) leave(ctx context.Context) {
 			n.logger.Warn("the handover did not finish; the other holders will carry this node's slots", "error", err)
 		}
 	})
+	if n.cluster.Gone() && n.config.Load().Etcd != nil && allLeave(n.cluster.View().Map) {
+		// The keepers are gone, so no waiting read can be answered, and clients have no other node to turn to.
+		ctx, cancel = context.WithTimeout(ctx, lastFlush)
+		defer cancel()
+	}
 	n.edge.Drain(ctx)
 }
 

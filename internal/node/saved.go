@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/freshet/freshet/internal/cache/saved"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/node/admin"
 	"github.com/freshet/freshet/internal/node/datadir"
 )
@@ -9,9 +10,17 @@ import (
 // startSaving loads the rows in data_dir, if the node has one, and saves them from then on.
 func (n *node) startSaving() {
 	n.dataDir.Start(datadir.Options{
-		Cache: n.cache, Shards: len(n.cluster.View().Spec.Shards), Owner: n.rowsOwner, Seat: n.seatToKeep, Logger: n.logger,
+		Cache: n.cache, Shards: len(n.cluster.View().Spec.Shards), Owner: n.rowsOwner, Seating: n.seating, Logger: n.logger,
 		Bytes: func() int64 { return n.memory.Stats().Bytes },
 	})
+}
+
+// saveLast saves the rows during the handover. Other nodes that are stopping too then take over nothing from this one.
+func (n *node) saveLast() {
+	if n.dataDir != nil {
+		n.cluster.BeginLeaving()
+		n.dataDir.Stop()
+	}
 }
 
 // rowsOwner has the peer secret, which no client knows. A single node need not have one that lasts, and so uses the admin's.
@@ -30,9 +39,13 @@ func (n *node) rowsOwner() saved.Owner {
 	return owner
 }
 
-// seatToKeep is zero for a seat beyond the number of nodes in its row. A restart should close the gap that has left, which unbalances the groups.
-func (n *node) seatToKeep() uint16 {
+func (n *node) seating() datadir.Seating {
 	m := n.cluster.View().Map
+	return datadir.Seating{Seat: n.seatToKeep(m), Nodes: m.Nodes}
+}
+
+// seatToKeep is zero for a seat beyond the number of nodes in its row. A restart should close the gap that has left, which unbalances the groups.
+func (n *node) seatToKeep(m *placement.Map) uint16 {
 	i, listed := m.Index(n.id)
 	if !listed {
 		return 0

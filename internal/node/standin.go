@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
@@ -108,7 +107,10 @@ func (n *node) stepStandIns(now clock.Instant, heard hearing) (answering map[key
 	for shard := range keyspace.Shard(len(ks.view.Spec.Shards)) {
 		before, involved := ks.standIns[shard]
 		reports := n.cache.Keepers(now, shard)
-		stalled := reports.Stalled || heard.missesAll(reports.Answering) && heard.missesAll(m.UsualKeepers(shard))
+		// The reserves' logins would only delay keepers that are starting too.
+		starting := reports.FlowedAt == 0 && now.Sub(n.started) < startGrace
+		unheard := heard.missesAll(reports.Answering) && heard.missesAll(m.UsualKeepers(shard))
+		stalled := !starting && (reports.Stalled || unheard)
 		if !involved && !stalled {
 			continue
 		}
@@ -145,13 +147,13 @@ func (n *node) stepStandIns(now clock.Instant, heard hearing) (answering map[key
 }
 
 // rank is the node's place among a shard's keepers, or -1.
-func (ks *keepers) rank(id placement.NodeID, view *cluster.View, shard keyspace.Shard) (rank int, trial bool) {
-	usual, part := view.Map.UsualKeepers(shard), ks.standIns[shard].part
+func (ks *keepers) rank(id placement.NodeID, shard keyspace.Shard) (rank int, trial bool) {
+	usual, part := ks.placement.UsualKeepers(shard), ks.standIns[shard].part
 	rank = slices.Index(usual, id)
 	if rank >= 0 || part == resting {
 		return rank, false
 	}
-	rank = slices.Index(view.Map.Reserves(shard), id)
+	rank = slices.Index(ks.placement.Reserves(shard), id)
 	if rank < 0 {
 		return rank, false
 	}

@@ -50,9 +50,9 @@ type Options struct {
 	Owner  func() saved.Owner
 	// Bytes is what the cache holds.
 	Bytes func() int64
-	// Seat is the one to ask for after a restart.
-	Seat   func() uint16
-	Logger *slog.Logger
+	// Seating is for the next process.
+	Seating func() Seating
+	Logger  *slog.Logger
 }
 
 // Dir is a node's data_dir. A nil Dir is that of a node which has none, and does nothing.
@@ -62,7 +62,7 @@ type Dir struct {
 	// claimed is closed once the first attempt to claim the directory has ended, with claimErr.
 	claimed  chan struct{}
 	claimErr error
-	seat     atomic.Uint32
+	seating  atomic.Pointer[Seating]
 
 	// ctx ends all work. stopping asks for the last save, and ended says that nothing more will be done.
 	ctx             context.Context
@@ -98,7 +98,7 @@ func Open(path string) (*Dir, error) {
 	d.status.Problem = unanswered
 	go func() {
 		if d.claimErr = d.disk.claim(); d.claimErr == nil {
-			d.seat.Store(uint32(d.disk.readSeat()))
+			d.seating.Store(d.disk.readSeating())
 		}
 		close(d.claimed)
 		<-d.ctx.Done()

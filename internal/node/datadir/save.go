@@ -49,7 +49,7 @@ func (d *Dir) save(why occasion) {
 		d.noteProblem(err)
 		return
 	}
-	d.disk.writeSeat(d.Seat())
+	d.disk.writeSeating(d.Seating())
 	save, loads := d.takePlaces(), d.Status().Shards
 	began, files := time.Now(), make([]*os.File, len(save.Files))
 	expires := began.Add(d.nextPeriod() + lifetime)

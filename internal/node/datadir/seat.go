@@ -1,14 +1,13 @@
 package datadir
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
-	"strconv"
 	"time"
-)
 
-// A node's seat decides its group, and so its slots. Nodes that stop cleanly give their seats up, and would take them anew in
-// the order in which they return. With fewer copies than nodes, most saved rows would then be of other nodes' slots.
+	"github.com/freshet/freshet/internal/model/placement"
+)
 
 const (
 	seatName = "seat"
@@ -16,27 +15,44 @@ const (
 	seatLifetime = time.Hour
 )
 
-// SavedSeat returns the seat under which the rows were saved, or zero.
-func (d *Dir) SavedSeat() uint16 {
-	if d == nil {
-		return 0
-	}
-	return uint16(d.seat.Load())
+// Seating is the node's place in its cluster when it saved its rows. It is only a hint.
+type Seating struct {
+	// Seat decides the node's group, and so its slots. Nodes that stop cleanly give their seats up, and would take them anew in
+	// the order in which they return. With fewer copies than nodes, most saved rows would then be of other nodes' slots.
+	Seat uint16 `json:"seat"`
+	// Nodes are those to expect, if all have stopped.
+	Nodes []placement.Node `json:"nodes"`
 }
 
-func (d *disk) readSeat() uint16 {
+// SavedSeating returns the one that an earlier process left, or zero.
+func (d *Dir) SavedSeating() Seating {
+	if d == nil || d.seating.Load() == nil {
+		return Seating{}
+	}
+	return *d.seating.Load()
+}
+
+func (d *disk) readSeating() *Seating {
+	const mostSeats = 1 << 8
 	name := filepath.Join(d.path, seatName)
 	if info, err := os.Stat(name); err != nil || time.Since(info.ModTime()) > seatLifetime {
-		return 0
+		return nil
 	}
 	text, _ := os.ReadFile(name)
-	seat, err := strconv.ParseUint(string(text), 10, 8)
-	if err != nil {
-		return 0
+	s := new(Seating)
+	if json.Unmarshal(text, s) != nil || s.Seat >= mostSeats {
+		return nil
 	}
-	return uint16(seat)
+	for _, node := range s.Nodes {
+		if node.Seat >= mostSeats {
+			s.Nodes = nil
+		}
+	}
+	return s
 }
 
-func (d *disk) writeSeat(seat uint16) {
-	_ = os.WriteFile(filepath.Join(d.path, seatName), []byte(strconv.Itoa(int(seat))), 0o600) // Without it the node takes any seat.
+func (d *disk) writeSeating(s Seating) {
+	if text, err := json.Marshal(s); err == nil {
+		_ = os.WriteFile(filepath.Join(d.path, seatName), text, 0o600) // Without it the node takes any seat.
+	}
 }
