@@ -200,7 +200,9 @@ func (d *Dispatcher) watch(c *conn) {
 	if c.Heard() {
 		c.heard = d.awake
 	}
-	if min(c.silence(d.awake), d.awake-c.heard) > giveUpAfter && !c.isBehind(d.now) || unanswered > 4*d.options.MaxReads {
+	silence := min(c.silence(d.awake), d.awake-c.heard)
+	hopeless := silence > giveUpAfter && !c.isBehind(d.now)
+	if hopeless || unanswered > 4*d.options.MaxReads || (silence > upkeepEvery && c.Ended()) {
 		c.Close()
 	}
 	d.judgeSilence(c)

@@ -52,6 +52,7 @@ type Options struct {
 type Link struct {
 	socket *watchedSocket
 	stream io.ReadWriter // the socket, or TLS over it
+	served atomic.Bool
 	closed atomic.Bool
 	busy   atomic.Bool
 	heard  atomic.Bool
@@ -144,6 +145,7 @@ func (l *Link) upgrade(options Options) (wire.Topology, error) {
 // Serve passes each batch of frames to handle, until that or the link fails. The frames are valid only during the call.
 func (l *Link) Serve(handle func([]wire.Frame) error) {
 	l.socket.watched = true
+	l.served.Store(true)
 	_ = l.socket.Raw.Watch(func() (more bool) { // It fails only once the link is closed.
 		l.socket.drained = false
 		for !l.closed.Load() {
@@ -201,6 +203,9 @@ func (l *Link) read(size int) error {
 // late answer is then not the node's fault.
 func (l *Link) Behind() bool { return l.socket.Raw.Readable() || l.busy.Load() }
 
+// Ended reports whether the node has closed the connection, and all that it sent has been handled. Serve may not notice that.
+func (l *Link) Ended() bool { return l.served.Load() && l.socket.Raw.Ended() && !l.busy.Load() }
+
 // Heard reports whether any byte has come since the last call, if only of part of a frame.
 func (l *Link) Heard() bool { return l.heard.Swap(false) }
 
@@ -221,7 +226,7 @@ func (l *Link) Close() {
 type watchedSocket struct {
 	*socket.Eager
 	// drained says that a read since the last arrival had room to spare, so that another would find nothing.
-	// It could find the connection's end. That shows at the next write instead, which a ping ensures.
+	// It could find the connection's end. That shows at the next ping instead, or in Link.Ended while a ping is unanswered.
 	watched, drained bool
 }
 

@@ -50,10 +50,26 @@ func (f *File) Readable() (ready bool) {
 	return ready
 }
 
+// Ended reports whether a socket's other end has closed it, and all that it sent has been read.
+func (f *File) Ended() (ended bool) {
+	_ = f.raw.Control(func(fd uintptr) {
+		if closed, errno := polled(fd, unix.POLLRDHUP); closed && errno == 0 {
+			unread, err := unix.IoctlGetInt(int(fd), unix.TIOCINQ)
+			ended = err == nil && unread == 0
+		}
+	})
+	return ended
+}
+
 func readable(fd uintptr) bool {
-	poll, noWait := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}, unix.Timespec{}
+	ready, errno := polled(fd, unix.POLLIN)
+	return ready || errno != 0
+}
+
+func polled(fd uintptr, events int16) (ready bool, _ syscall.Errno) {
+	poll, noWait := unix.PollFd{Fd: int32(fd), Events: events}, unix.Timespec{}
 	n, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&poll)), 1, uintptr(unsafe.Pointer(&noWait)), 0, 0, 0)
-	return n > 0 || errno != 0
+	return n > 0, errno
 }
 
 // TryRead returns ErrWouldBlock if there is nothing to read.

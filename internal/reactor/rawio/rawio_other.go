@@ -21,6 +21,9 @@ func (*File) Watch(arrived func() (more bool)) error {
 // Readable cannot tell, and reports false.
 func (*File) Readable() bool { return false }
 
+// Ended cannot tell, and reports false. A read finds the end.
+func (*File) Ended() bool { return false }
+
 // TryRead waits for something to read.
 func (f *File) TryRead(p []byte) (int, error) { return f.conn.Read(p) }
 
