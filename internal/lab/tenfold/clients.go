@@ -3,7 +3,7 @@
 package main
 
 import (
-	"errors"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"math"
@@ -26,9 +26,11 @@ type clients struct {
 	// rate is the reads of active rows a second, as the bits of a float64.
 	rate    atomic.Uint64
 	stopped atomic.Bool
-	running sync.WaitGroup
-	failed  chan error
-	wrong   atomic.Pointer[string]
+	// nodeStops says that the node may send them elsewhere, and hang up.
+	nodeStops atomic.Bool
+	running   sync.WaitGroup
+	failed    chan error
+	wrong     atomic.Pointer[string]
 	// connectedIn is how long it took for all to be connected.
 	connectedIn time.Duration
 }
@@ -53,20 +55,13 @@ func record(h *hdrhistogram.Histogram, d time.Duration) {
 // connect makes all connections at once.
 func connect(c *cluster) (*clients, error) {
 	cs, began := &clients{failed: make(chan error, c.Threads)}, time.Now()
-	sockets := make([]int, c.Clients)
-	var dialing errgroup.Group
-	for i := range sockets {
-		dialing.Go(func() (err error) {
-			sockets[i], err = dial(c.addr)
-			return err
-		})
-	}
-	if err := dialing.Wait(); err != nil {
-		return nil, fmt.Errorf("connect a client: %w", err)
+	conns, err := c.dialAll()
+	if err != nil {
+		return nil, err
 	}
 	cs.connectedIn = time.Since(began)
 	for i := range c.Threads {
-		t, err := newThread(c, cs, i, sockets[i*c.Clients/c.Threads:(i+1)*c.Clients/c.Threads])
+		t, err := newThread(c, cs, i, conns[i*c.Clients/c.Threads:(i+1)*c.Clients/c.Threads])
 		if err != nil {
 			cs.close()
 			return nil, err
@@ -77,7 +72,7 @@ func connect(c *cluster) (*clients, error) {
 			if c.forThreads != nil {
 				own = c.forThreads[i:][:1]
 			}
-			if err := own.Confine(t.run); err != nil {
+			if err := own.Confine(t.run); err != nil && !cs.nodeStops.Load() {
 				cs.failed <- fmt.Errorf("a client failed: %w", err)
 			}
 		})
@@ -85,24 +80,56 @@ func connect(c *cluster) (*clients, error) {
 	return cs, nil
 }
 
-func dial(addr string) (socket int, err error) {
-	conn, err := net.DialTimeout("tcp", addr, patience)
+func dial(addr, password string, secure *tls.Config) (c conn, err error) {
+	socket, err := net.DialTimeout("tcp", addr, patience)
 	if err != nil {
-		return 0, err
+		return c, err
 	}
-	defer conn.Close()
+	defer socket.Close()
+	stream := socket
+	if secure != nil {
+		c.tls = &records{Conn: socket}
+		c.tls.secured = tls.Client(c.tls, secure)
+		stream = c.tls.secured
+	}
 	reply := make([]byte, len(wire.Reply))
-	_, err = conn.Write(wire.AppendUpgrade(nil, ""))
-	if err = errors.Join(err, conn.SetDeadline(time.Now().Add(patience))); err == nil {
-		_, err = io.ReadFull(conn, reply)
+	if err = socket.SetDeadline(time.Now().Add(patience)); err == nil {
+		_, err = stream.Write(wire.AppendUpgrade(nil, password))
+	}
+	if err == nil {
+		_, err = io.ReadFull(stream, reply)
 	}
 	if err != nil {
-		return 0, err
+		return c, err
 	}
 	if string(reply) != wire.Reply {
-		return 0, fmt.Errorf("the node replied %q", reply)
+		return c, fmt.Errorf("the node replied %q", reply)
 	}
-	return reactor.Steal(conn)
+	if secure != nil {
+		c.tls.detached = true
+	}
+	c.socket, err = reactor.Steal(socket)
+	return c, err
+}
+
+// dialAll makes a connection for each client, all at once.
+func (c *cluster) dialAll() ([]conn, error) {
+	secure, err := c.clientTLS()
+	if err != nil {
+		return nil, err
+	}
+	conns := make([]conn, c.Clients)
+	var dialing errgroup.Group
+	for i := range conns {
+		dialing.Go(func() (err error) {
+			conns[i], err = dial(c.addr, c.password("read"), secure)
+			return err
+		})
+	}
+	if err := dialing.Wait(); err != nil {
+		return nil, fmt.Errorf("connect a client: %w", err)
+	}
+	return conns, nil
 }
 
 func (cs *clients) setRate(reads float64) { cs.rate.Store(math.Float64bits(reads)) }

@@ -35,6 +35,7 @@ type cluster struct {
 	nodes   []*exec.Cmd
 	// forThreads has a processor for each of the clients' threads, or none.
 	forThreads cpus.Set
+	forWhole   cpus.Set
 	// ended gets the index of any node that exits.
 	ended chan int
 	// addr is the whole node's, for clients.
@@ -77,7 +78,7 @@ func start(ctx context.Context, o Options) (_ *cluster, err error) {
 	if c.clients, err = connect(c); err != nil {
 		return nil, err
 	}
-	c.onClose(c.clients.close)
+	c.onClose(c.disconnect)
 	return c, nil
 }
 
@@ -106,6 +107,7 @@ func (c *cluster) startNodes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.forWhole, c.nodes = own, make([]*exec.Cmd, c.Nodes)
 	for index := range c.Nodes {
 		if err := c.writeFile(index, coordinator.Addr, claims); err != nil {
 			return err
@@ -149,7 +151,7 @@ func (c *cluster) writeFile(index int, coordinator string, claims *ports.Claims)
 	}
 	file := object{
 		"name": nodeName(index), "memory": c.Memory, "copies": c.Copies, "etcd": object{"endpoints": []string{"http://" + coordinator}},
-		"acks": "quorum", "interlock": "off", "origin_limit": 4000, "routing": object{"by": "modulo", "buckets": c.Shards},
+		"acks": "quorum", "interlock": "off", "origin_limit": c.OriginLimit, "routing": object{"by": "modulo", "buckets": c.Shards},
 		"tables": []string{table}, "shards": shards,
 	}
 	if copies, err := strconv.Atoi(c.Copies); err == nil {
@@ -162,8 +164,12 @@ func (c *cluster) writeFile(index int, coordinator string, claims *ports.Claims)
 		}
 		file[setting] = addr
 	}
+	c.secure(file)
 	if index == 0 {
 		c.addr = file["listen"].(string)
+		if c.SaveRows {
+			file["data_dir"] = c.dir.savedRows()
+		}
 		if !c.Keeper {
 			file["local"] = c.dir.of(index, ".socket") // Such a node is the last choice of keeper.
 		}
@@ -184,7 +190,7 @@ func (c *cluster) startNode(index int) error {
 	if err != nil {
 		return err
 	}
-	log, err := os.Create(c.dir.of(index, ".log"))
+	log, err := os.OpenFile(c.dir.of(index, ".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
@@ -206,7 +212,7 @@ func (c *cluster) startNode(index int) error {
 		c.ended <- index
 		close(gone)
 	}()
-	c.nodes = append(c.nodes, cmd)
+	c.nodes[index] = cmd
 	c.onClose(func() {
 		_ = cmd.Process.Kill()
 		<-gone

@@ -4,7 +4,7 @@
 //
 // One node is whole. The others are hollow: they keep their shards for it, take its keepers' feeds and ask those for fills,
 // but store nothing. The store is synthetic: its log and rows are functions of a counter that all processes share. The whole node
-// spins in place of talking to PostgreSQL. All else is the real node. There is no network card, TLS or failover.
+// spins in place of talking to PostgreSQL. All else is the real node. There is no network card or failover.
 //
 // This process moves the store on, plays the whole node's clients, and checks each answer. It takes the cluster through stages,
 // and prints a line for each:
@@ -14,6 +14,8 @@
 //	misses   and all nodes' clients read keys that no node holds
 //	reads    and the whole node's clients read the active rows
 //	surge    as changes, with a multiple of the commits
+//	crowd    as reads, while as many clients again connect at once
+//	restart  as reads, after the whole node has stopped in order and started again
 //	pause    as changes, while the whole node is stopped
 //
 // The defaults are ten times Tramline's load, on a tenth of its rows:
@@ -60,6 +62,14 @@ type Options struct {
 	// Tokens is the share of batches that carry one, and OwnWrites that of reads which ask for the latest commit.
 	Tokens, OwnWrites float64
 
+	// OriginLimit is each shard's. The hollow nodes have no active rows to miss, so a run that refills should give the whole node's share.
+	OriginLimit int
+	// SaveRows gives the whole node a data_dir, and the store scouts. ColdDisk has a restart read the files from the disk, as after a reboot.
+	SaveRows, ColdDisk bool
+	// Cert and Key name the files of a certificate for all nodes, or are empty.
+	Cert, Key string
+	Passwords bool
+
 	// The whole node spins for so long in place of a probe, a commit's decoding and a fill.
 	ProbeCost, CommitCost, FillCost time.Duration
 
@@ -71,7 +81,7 @@ type Options struct {
 
 func defaultOptions() Options {
 	return Options{
-		Nodes: 20, Shards: 640, Copies: "all", Memory: "8GiB", Keeper: true,
+		Nodes: 20, Shards: 640, Copies: "all", Memory: "8GiB", Keeper: true, OriginLimit: 4000,
 		Rows: 3_000_000, Changes: 400_000, Misses: 210_000, Repeats: 0.2,
 		Reads: 1_000_000, Batch: 10, Clients: 100, Threads: 3, Tokens: 0.5, OwnWrites: 0.005,
 		// These were measured against PostgreSQL 18 on one machine.
@@ -110,6 +120,12 @@ func main() {
 	flag.IntVar(&o.Threads, "threads", o.Threads, "threads that play those clients")
 	flag.Float64Var(&o.Tokens, "tokens", o.Tokens, "share of batches that carry a token")
 	flag.Float64Var(&o.OwnWrites, "own-writes", o.OwnWrites, "share of reads that ask for a shard's latest commit")
+	flag.IntVar(&o.OriginLimit, "origin-limit", o.OriginLimit, "the nodes' setting")
+	flag.BoolVar(&o.SaveRows, "save-rows", o.SaveRows, "the whole node saves its rows, in the temporary directory")
+	flag.BoolVar(&o.ColdDisk, "cold-disk", o.ColdDisk, "a restart finds those files on the disk, and not in the page cache")
+	flag.StringVar(&o.Cert, "cert", "", "`file` of the nodes' certificate for 127.0.0.1, which is its own authority")
+	flag.StringVar(&o.Key, "key", "", "`file` of its key")
+	flag.BoolVar(&o.Passwords, "passwords", o.Passwords, "clients and nodes have passwords")
 	flag.DurationVar(&o.ProbeCost, "probe-cost", o.ProbeCost, "time spun for a probe")
 	flag.DurationVar(&o.CommitCost, "commit-cost", o.CommitCost, "time spun for decoding a commit")
 	flag.DurationVar(&o.FillCost, "fill-cost", o.FillCost, "time spun for a fill")
@@ -146,6 +162,14 @@ func benchmark(ctx context.Context, o Options, p pacing, names []string) error {
 	out := newPrinter(os.Stdout)
 	var wrong int64
 	for _, s := range stages {
+		if s.restarts {
+			outcome, err := c.restart(ctx, s)
+			if err != nil {
+				return err
+			}
+			fmt.Println(outcome)
+			wrong += outcome.wrong
+		}
 		result, err := c.run(ctx, s, p)
 		if err != nil {
 			return err

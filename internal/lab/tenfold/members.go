@@ -40,7 +40,8 @@ type members struct {
 	probes    [memberCount]line[origin.Question]
 	fills     line[origin.Lease]
 	// locked is what each member's last probe asked for.
-	locked [memberCount]origin.Locks
+	locked     [memberCount]origin.Locks
+	closeScout func()
 }
 
 // Effects implements node.Rig.
@@ -153,17 +154,9 @@ func (m *members) Redial(member int, sent clock.Instant) {
 	})
 }
 
-// OpenScout fails at once, since the synthetic store has no physical log.
-func (m *members) OpenScout(id keeper.ScoutID, _ int, _ origin.ScoutRequest) {
-	m.Go(func(context.Context, *reactor.Task) {
-		m.Do(func(now clock.Instant, k *keeper.Keeper) { k.ScoutEnded(now, id) })
-	})
-}
-
 // The store never fails over, so these lead to nothing.
 
 func (*members) ForceRecord(int)                                     {}
-func (*members) CloseScout()                                         {}
 func (*members) LookBack(int, origin.Lookback, wal.History, wal.LSN) {}
 
 // Stream implements node.Rig. Like a real stream, it leaves the loop while it has a backlog.

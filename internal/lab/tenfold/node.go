@@ -10,10 +10,12 @@ import (
 	"log"
 	"log/slog"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
@@ -36,6 +38,8 @@ type files string
 func (f files) world() string   { return filepath.Join(string(f), "world") }
 func (f files) options() string { return filepath.Join(string(f), "options.json") }
 
+func (f files) savedRows() string { return f.of(0, ".rows") }
+
 func (f files) of(index int, suffix string) string {
 	return filepath.Join(string(f), string(nodeName(index))+suffix)
 }
@@ -53,7 +57,10 @@ func runIfNode() {
 	if err == nil {
 		err = runNode(files(os.Args[2]), index)
 	}
-	log.Fatal(err)
+	if err != nil {
+		log.Fatal(err)
+	}
+	os.Exit(0)
 }
 
 func runNode(dir files, index int) error {
@@ -77,7 +84,9 @@ func runNode(dir files, index int) error {
 	if index == 0 {
 		rig = &whole{rig: r}
 	}
-	return node.RunInRig(context.Background(), cfg, slog.Default(), rig)
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stop()
+	return node.RunInRig(ctx, cfg, slog.Default(), rig)
 }
 
 // rig is the part of a node.Rig that whole and hollow nodes share.

@@ -22,6 +22,8 @@ type stage struct {
 	changes, misses, reads float64
 	// pause is for how long the whole node is stopped at the beginning.
 	pause time.Duration
+	// restarts says that the whole node restarts first, and crowds that more clients connect during the measurement.
+	restarts, crowds bool
 }
 
 // pacing shapes the stages.
@@ -36,13 +38,15 @@ func (p pacing) stages(o Options, names []string) (stages []stage, _ error) {
 		"changes": {changes: o.Changes},
 		"misses":  {changes: o.Changes, misses: o.Misses},
 		"reads":   {changes: o.Changes, misses: o.Misses, reads: o.Reads},
+		"crowd":   {changes: o.Changes, misses: o.Misses, reads: o.Reads, crowds: true},
+		"restart": {changes: o.Changes, misses: o.Misses, reads: o.Reads, restarts: true},
 		"surge":   {changes: o.Changes * p.surge},
 		"pause":   {changes: o.Changes, pause: p.pause},
 	}
 	for _, name := range names {
 		s, ok := known[name]
 		if !ok {
-			return nil, fmt.Errorf("there is no stage %q; choose from idle, changes, misses, reads, surge and pause", name)
+			return nil, fmt.Errorf("there is no stage %q; choose from idle, changes, misses, reads, crowd, restart, surge and pause", name)
 		}
 		s.name = name
 		stages = append(stages, s)
@@ -83,7 +87,12 @@ func (c *cluster) run(ctx context.Context, s stage, p pacing) (r result, err err
 	wrongBefore := c.clients.take().wrong
 	c.world.oldest.Store(0)
 	began, before := time.Now(), c.read()
-	if err := c.sleep(ctx, p.measure); err != nil {
+	if s.crowds {
+		if err := c.crowd(); err != nil {
+			return r, err
+		}
+	}
+	if err := c.sleep(ctx, p.measure-time.Since(began)); err != nil {
 		return r, err
 	}
 	after := c.read()

@@ -44,8 +44,8 @@ type thread struct {
 	out      []outstanding
 	free     []wire.ID
 	nextCold coldRead
-	// key, token and received are buffers.
-	key, token, received []byte
+	// These are buffers.
+	key, token, received, opened []byte
 
 	mu    sync.Mutex
 	tally tally
@@ -55,6 +55,9 @@ type conn struct {
 	socket int
 	// unsent waits for room in the socket, and unread for the rest of its frame.
 	unsent, unread []byte
+	// tls is nil without TLS. With it, the first sealed bytes of unsent are records.
+	tls    *records
+	sealed int
 }
 
 // outstanding is a read that has been sent.
@@ -66,7 +69,7 @@ type outstanding struct {
 	waited bool
 }
 
-func newThread(c *cluster, cs *clients, index int, sockets []int) (*thread, error) {
+func newThread(c *cluster, cs *clients, index int, conns []conn) (*thread, error) {
 	poller, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
@@ -78,9 +81,9 @@ func newThread(c *cluster, cs *clients, index int, sockets []int) (*thread, erro
 	for id := range wire.ID(mostOut) {
 		t.free = append(t.free, id)
 	}
-	for i, socket := range sockets {
-		t.conns = append(t.conns, conn{socket: socket})
-		if err := unix.EpollCtl(poller, unix.EPOLL_CTL_ADD, socket, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(i)}); err != nil {
+	t.conns = conns
+	for i, c := range conns {
+		if err := unix.EpollCtl(poller, unix.EPOLL_CTL_ADD, c.socket, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(i)}); err != nil {
 			return nil, os.NewSyscallError("epoll_ctl", err)
 		}
 	}
@@ -195,11 +198,18 @@ func (c *conn) flush() error {
 	if len(c.unsent) == 0 {
 		return nil
 	}
+	if c.tls != nil && len(c.unsent) > c.sealed {
+		var err error
+		if c.unsent, err = c.tls.seal(c.unsent[:c.sealed], slices.Clone(c.unsent[c.sealed:])); err != nil {
+			return err
+		}
+	}
 	n, errno := reactor.Send(c.socket, c.unsent)
 	if errno != 0 && errno != unix.EAGAIN {
 		return os.NewSyscallError("send", errno)
 	}
 	c.unsent = slices.Delete(c.unsent, 0, max(n, 0))
+	c.sealed = len(c.unsent)
 	return nil
 }
 
@@ -214,7 +224,13 @@ func (t *thread) receive(c *conn) error {
 		return io.EOF
 	}
 	now, input := time.Since(t.began), t.received[:n]
-	if len(c.unread) > 0 {
+	if c.tls != nil {
+		var err error
+		if t.opened, err = c.tls.open(append(t.opened[:0], c.unread...), input); err != nil {
+			return err
+		}
+		input = t.opened
+	} else if len(c.unread) > 0 {
 		input = append(c.unread, input...)
 	}
 	t.mu.Lock()
@@ -253,7 +269,7 @@ func (t *thread) take(now time.Duration, frame wire.Frame) error {
 }
 
 func (t *thread) judge(now time.Duration, r *outstanding, answer *wire.Answer) {
-	if answer.Status == read.Refused {
+	if answer.Status == read.Refused || (answer.Status == read.Elsewhere && t.clients.nodeStops.Load()) {
 		t.tally.refused++
 		return
 	}
