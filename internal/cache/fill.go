@@ -166,6 +166,9 @@ func (s *fills) resulted(now clock.Instant, result *protocol.Result) {
 	if result.ByPrimary {
 		s.feed.HeardPrimary(now, entry.Lower)
 	}
+	if result.ByReplicas {
+		s.feed.ProvedByReplicas(result.OwnHorizon)
+	}
 	meta, usable := s.feed.Recognize(l, entry, result.OwnHorizon)
 	if result.LastCommit != 0 {
 		s.feed.View().Lower([]byte(entry.Key), &meta, max(result.LastCommit, s.feed.Need(entry.Key)))
@@ -204,7 +207,8 @@ func (s *fills) resulted(now clock.Instant, result *protocol.Result) {
 		if s.waiting.answerFromMemory(w, wq.slot) {
 			return true
 		}
-		if !usable || w.Mode == Strict && !result.Certain || w.Arrived < asked && w.need != wal.Never && w.need <= entry.Lower {
+		awaitsPrimary := result.ByReplicas && l.AwaitsPrimary(s.feed.View(), w.terms(), result.OwnHorizon, entry.Lower)
+		if !usable || awaitsPrimary || w.Mode == Strict && !result.Certain || w.Arrived < asked && w.need != wal.Never && w.need <= entry.Lower {
 			wq.want.notBefore = now.Add(uselessPause)
 		}
 		return false

@@ -175,8 +175,9 @@ func (s *waiting) rejects(w *waiter, key string, bucket keyspace.Bucket) bool {
 	need, next, loss := s.cache.knowledge.Layout().Demand(s.feed.View(), w.terms())
 	if w.need = need; loss != "" {
 		w.caller.Answer(Answer{Status: Lost, Token: next, Reason: loss})
+		return true
 	}
-	return loss != ""
+	return s.refusesTicket(w)
 }
 
 func (s *waiting) answerFromMemory(w *waiter, slot keyspace.Slot) bool {

@@ -1,10 +1,13 @@
 package cache
 
 import (
+	"fmt"
+
 	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
@@ -53,6 +56,17 @@ func (s *waiting) takeEnds(now clock.Instant, wq *queue, w *waiter) bool {
 		w.patience = 0 // The feed has brought a proof, and will bring no more.
 	}
 	return false
+}
+
+// refusesTicket refuses a read whose ticket neither the feed nor a fill can meet while the primary is silent, and reports whether it did.
+func (s *waiting) refusesTicket(w *waiter) bool {
+	v := s.feed.View()
+	if !s.cache.knowledge.Layout().AwaitsPrimary(v, w.terms(), v.Horizon, v.Applied) {
+		return false
+	}
+	s.answer(w, Answer{Status: Refused, Cause: read.ShardProblem,
+		Reason: fmt.Sprintf("shard %d: its primary does not answer, and no replica shows the commit of the session's ticket", s.id)})
+	return true
 }
 
 // fillNeed returns what a read needs of a fill, which cannot wait for a commit.

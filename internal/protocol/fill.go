@@ -103,6 +103,8 @@ type Result struct {
 	ByPrimary bool
 	// Unchanged, unless zero, is a position that a replica holds, and since which the row has stayed the same. The entry's bounds lie past it.
 	Unchanged wal.LSN
+	// ByReplicas says that OwnHorizon may lack the primary's word.
+	ByReplicas bool `codec:"ignorable"`
 }
 
 // Clone returns a copy that outlasts the message.

@@ -66,6 +66,8 @@ type ProofState struct {
 	// Unanimous is an instant since which every member has answered or the record has spoken for it, none with a rival history.
 	// A lone member has answered a new connection too.
 	Unanimous clock.Instant
+	// ByReplicas is the last horizon that may lack the primary's word, or zero.
+	ByReplicas clock.Instant `codec:"ignorable"`
 	// Durable is a position that every later proof will cover.
 	Durable wal.LSN
 	// Certain is how far strict reads may see the log under acks: quorum.

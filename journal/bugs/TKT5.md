@@ -12,6 +12,30 @@ A backend loads settings only between queries, so the second `SHOW` is a query o
 With this and [TKT4](TKT4.md), `Session.Write` costs the backend 1.69, 1.77 and 1.83 times a plain write in `BenchmarkTicket`. With neither it cost 1.58, 1.56 and 1.49, in turn with those, under a load of about 200.
 
 To ask the WAL senders how far they are, as a token does, would be positive evidence. But it takes a third statement that PostgreSQL must plan, and we did not build it.
-Tickets in SQL, Node.js and Python cannot tell. Their sessions get `LOST` if a failover then undoes the write.
 
 **Test.** `TestACommitWhoseListOfStandbysIsEmptiedIsNotAcknowledged` in test/commit, also through PgBouncer.
+
+## Tickets in SQL, Node.js and Python
+
+These writers cannot tell: nothing of ours runs in the backend after the wait. The same goes for one that overlooks the warning of a cancelled wait. So the nodes must be right about a ticket whose commit only the primary has.
+
+We had thought that such a session would merely get `LOST` after a failover. The simulator showed an older row before that:
+
+1. The list is emptied, the commit returns, and the primary dies before its next probe.
+2. The replicas' answers go on making proofs, since a quorum is declared.
+3. The node knows no end of the ticket's transaction. It takes a proof newer than the read for enough, and serves the row from before the write.
+
+A recorded token is safe here, since it is not given for such a commit.
+
+**Rule.** A proof answers a ticket that the row has not reached only if the primary's answer went into it. Keepers say which proofs lack that (`ByReplicas`, in reports and fills). The read is otherwise refused, and gets its verdict from the next primary.
+
+| Option | Verdict |
+| --- | --- |
+| Wait only until the replicas have the ticket's mark | Wrong if they stall between the mark and the commit. |
+| Require a snapshot of the primary's that is newer than the read | A fill brings no snapshot, so with late streams each such read would wait for a poll. |
+| **Mark the proofs that lack the primary** | Chosen. Nothing changes while it answers. |
+
+**Cost.** While a quorum's primary is silent, a session is refused if its ticket's commit is neither in the feed's list nor in the last snapshot. That is an open transaction, or one of the last 0.1 s or so that changed no cached row, ran DDL, or was seen only by a scout.
+To the replicas' streams those look just like the lost commit. A keeper of release 0.5 marks no proof.
+
+**Test.** `TestATicketWhoseCommitOnlyThePrimaryHadGetsNoOlderRow` gave older rows without the rule, from memory and with late streams. It also requires the `LOST`. The flaw `replicas-proof` removes the rule.

@@ -76,6 +76,7 @@ func (ks *Keepers) takeReport(now clock.Instant, k *Link, report *protocol.Repor
 	if ks.shard.next.Quorum && report.Proofs != protocol.Expired {
 		ks.shard.currentAt = max(ks.shard.currentAt, report.Polled)
 	}
+	ks.shard.ProvedByReplicas(report.ByReplicas)
 	ks.shard.noteDurable(now, report.Durable)
 	ks.shard.noteShown(report.ProofState)
 	ks.shard.next.Certain = max(ks.shard.next.Certain, report.Certain) // It is published with the feed.

@@ -30,8 +30,16 @@ func (s *Shard) followTickets(run token.Incarnation) {
 	if k.Present.Run != 0 {
 		k.Previous = k.Present
 	}
-	*k = lineage.Tickets{Present: ticket.Progress{Run: run}, Previous: k.Previous, Restarts: k.Restarts + 1}
+	*k = lineage.Tickets{Present: ticket.Progress{Run: run}, Previous: k.Previous, Restarts: k.Restarts + 1, ByReplicas: k.ByReplicas}
 	s.wantedPages, s.ticketStamp = nil, 0
+}
+
+// ProvedByReplicas must come before the use of a horizon that may lack the primary's word.
+func (s *Shard) ProvedByReplicas(horizon clock.Instant) {
+	if horizon > s.next.Tickets.ByReplicas {
+		s.next.Tickets.ByReplicas = horizon
+		s.publish()
+	}
 }
 
 // takeTickets takes what a report of the node's own log says of tickets.

@@ -143,7 +143,7 @@ func (v *View) AwaitsDial(demand wal.LSN, arrived clock.Instant) bool {
 // settledBy reports whether a value is fresh as of the read's arrival, and so has all that any
 // session or strict read can have seen.
 func (t *session) settledBy(l *Layout, v *View, e *Evidence) bool {
-	if fresh := e.fresh >= t.read.Arrived && e.fresh >= t.provedSince(l); !fresh || !v.Solo {
+	if fresh := e.fresh >= t.read.Arrived && e.fresh >= t.provedSince(l) && !t.awaitsPrimary(l, v, e.fresh, e.through); !fresh || !v.Solo {
 		return fresh
 	}
 	// What was proved before the node heard of this primary may be of one that the address had left.

@@ -8,6 +8,7 @@ import (
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
@@ -35,6 +36,34 @@ func (t *session) provedSince(l *Layout) clock.Instant {
 		}
 	}
 	return since
+}
+
+// awaitsPrimary reports whether a value that is proved as of an instant, and reaches a position, may lack a ticket's commit all the same.
+// A ticket cannot watch its commit, so its holder may not know that only the primary has that:
+//
+//  1. The replicas stall. The commit waits, until the list of standbys is emptied or the wait is cancelled.
+//  2. The primary dies before its next probe, and the replicas' answers go on making proofs.
+func (t *session) awaitsPrimary(l *Layout, v *View, proved clock.Instant, through wal.LSN) bool {
+	if proved > v.Tickets.ByReplicas || flaw.On(flaw.ReplicasProof) {
+		return false
+	}
+	for i := range t.parts {
+		part := &t.parts[i]
+		if part.IsTicket() && part.Shard == v.Shard && !v.Disowns(part) && v.Asks(part) > through && t.concerns(l, part) {
+			return true
+		}
+	}
+	return false
+}
+
+// AwaitsPrimary reports whether a proof since a read's arrival fails to answer its tickets, for lack of the primary's word.
+func (l *Layout) AwaitsPrimary(v *View, r *Read, proved clock.Instant, through wal.LSN) bool {
+	if proved < r.Arrived || proved > v.Tickets.ByReplicas || r.Mode == read.Bounded || !token.HasTicket(r.Token) {
+		return false
+	}
+	t, _ := openSession(r) // Shorten has parsed it before
+	defer t.close()
+	return t.awaitsPrimary(l, v, proved, through)
 }
 
 // ResolveTickets does to a token's tickets what a read's answer would. A session that only writes then keeps few. It leaves a malformed token as it is.

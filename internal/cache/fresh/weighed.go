@@ -26,7 +26,7 @@ var weighed = map[reflect.Type]weighing{
 		"Slots Shards Facts Routes references contacts seizures carriage BypassTables confinement definitions",
 		"Generation Tables otherKeys overlapping Contested Owners Doubted badges aliens removed recorded RecordedSince awaited"},
 	reflect.TypeFor[lineage.Lineage]():  {"runs history Current progress Unanimous notes tableRestored marks unverified", "start astray astrayFrom astrayOn badges recalled replaced segmentBytes Conferred"},
-	reflect.TypeFor[lineage.Tickets]():  {"Present Restarts", "Previous Ended Seen Pages Epoch"},
+	reflect.TypeFor[lineage.Tickets]():  {"Present Restarts", "Previous Ended Seen Pages ByReplicas Epoch"},
 	reflect.TypeFor[lineage.Progress](): {"Held Seen", "Unquorate Durable Heritage Twin Idle NextXID Changed recalled watching"},
 	lineage.RunType:                     {"Run name shared suspected since floor unnoted disinherited", "member hearsay"},
 	reflect.TypeFor[protocol.Run]():     {"History Wrote Kept UpgradedTo Changed Watched RolledBack Rollbacks Start", "Booted Held Safe Heritage Twin Idle Restored Recovery Interlude InterludeAfter NextXID Clean Interrupted"},

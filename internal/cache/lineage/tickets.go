@@ -26,6 +26,8 @@ type Tickets struct {
 	Seen  clock.Instant
 	// Pages are that primary's.
 	Pages []Page
+	// ByReplicas is the last horizon that may lack the primary's word.
+	ByReplicas clock.Instant
 	// Epoch is that of the facts under which the feed was applied.
 	Epoch keyspace.Epoch
 }

@@ -23,7 +23,7 @@ func (f *Feed) commonReport(now clock.Instant, describe Describe) *protocol.Repo
 		},
 		ProofState: protocol.ProofState{
 			Unanimous: f.ledger.Unanimous(), Durable: f.ledger.Durability.Durable(), Certain: f.stream.CertainRecords(), Unshown: f.stream.Unshown(),
-			Disputed: f.ledger.Disputed(),
+			Disputed: f.ledger.Disputed(), ByReplicas: f.ledger.ByReplicas(),
 		},
 		FactsState: f.stream.FactsState(), FeedState: f.stream.FeedState(now),
 	}
@@ -38,6 +38,9 @@ func (f *Feed) newReport(now clock.Instant, n *Node, feed *protocol.Feed, descri
 	report.Polled, report.Registered = n.polled, n.slots != nil
 	n.unanimous = report.Unanimous
 	report.Unanimous, report.Incarnation.Seen = n.arrivals.before(n.unanimous), n.clock.before(report.Incarnation.Seen)
+	if report.ByReplicas != 0 {
+		report.ByReplicas = n.arrivals.before(report.ByReplicas)
+	}
 
 	report.Lineage, report.LookedBack = f.lineageFor(n), n.lookback.answer
 	if n.noted == origin.StampOfNotes(report.Incarnation.Notes) {

@@ -452,7 +452,7 @@ func (gd *Guard) sendResult(n *feed.Node, g *grant) {
 	}
 	result := g.terms.Result(g.lease, g.fill, n.ClockBy(g.ownHorizonAt))
 	result.Published, result.LastCommit, result.Certain = g.filledAt, g.lastCommit, g.certain
-	result.Entry.Since = g.since
+	result.Entry.Since, result.ByReplicas = g.since, g.ownHorizonAt <= gd.ledger.ByReplicas()
 	if unchanged := cmp.Or(g.unchanged, g.fill.Upper); unchanged < result.Entry.Upper {
 		result.Unchanged = unchanged
 	}

@@ -18,8 +18,10 @@ type Ledger struct {
 	// hadQuorum is Quorum at the last sample.
 	hadQuorum bool
 	proofs    proofs
-	problem   string
-	disputes  protocol.Disputes
+	// byReplicas is the At of the last proof that no answer of the primary's went into.
+	byReplicas clock.Instant
+	problem    string
+	disputes   protocol.Disputes
 	// partnerReaches is the primary that the other keeper hears, if a node has just said so.
 	partnerReaches string
 }
@@ -39,6 +41,10 @@ func (l *Ledger) Within(reached wal.LSN) Proof { return l.proofs.within(reached)
 
 // Newest returns the newest proof, reached or not.
 func (l *Ledger) Newest() Proof { return l.proofs.within(wal.Never) }
+
+// ByReplicas returns an instant after which every proof rests on the primary's answer too. The replicas' answers cover
+// each write that two members hold, and say nothing of a commit that has ended its wait in some other way.
+func (l *Ledger) ByReplicas() clock.Instant { return l.byReplicas }
 
 // Problem says why the last sample gave no proof.
 func (l *Ledger) Problem() string { return l.problem }

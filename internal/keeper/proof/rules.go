@@ -13,6 +13,7 @@ import (
 func (l *Ledger) prove() {
 	l.noteDisputes()
 	var proof Proof
+	withPrimary := true
 	// A mark does not move the writes that the member shared with just one other. So the rest may do with fewer
 	// witnesses only after a primary has given a proof with all of them, and they have caught up with it.
 	marks := l.unsettledMarks()
@@ -24,6 +25,8 @@ func (l *Ledger) prove() {
 		proof, l.problem = l.proveByAll()
 	} else {
 		proof, l.problem = l.proveByQuorum(l.inService() - 1 + marks)
+		primary := l.Leadership.Primary()
+		withPrimary = primary >= 0 && l.Witness(primary) && l.members[primary].Sent >= proof.At
 	}
 	l.problem = cmp.Or(l.dispute(), l.problem)
 	if l.problem != "" {
@@ -31,6 +34,9 @@ func (l *Ledger) prove() {
 		return
 	}
 	l.proofs = l.proofs.with(proof)
+	if !withPrimary {
+		l.byReplicas = max(l.byReplicas, proof.At)
+	}
 	if byAll && marks > 0 {
 		l.suspectAll()
 		for i := range l.members {

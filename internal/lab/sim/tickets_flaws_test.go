@@ -52,6 +52,7 @@ func TestEachFlawOfTicketsIsCaught(t *testing.T) {
 		{flaw.FinalPage, ticketsOfQuorums, falseLoss},
 		{flaw.PendingEpoch, takeAfterTheTicket, staleRow},
 		{flaw.ListedDDL, ticketOfDDL, staleRow},
+		{flaw.ReplicasProof, unacknowledgedTickets[0], staleRow},
 		{flaw.NoRemainder, replacedByALostTicket, staleRow},
 	} {
 		t.Run(string(c.rule), func(t *testing.T) {

@@ -15,6 +15,7 @@ const (
 	PendingEpoch    Flaw = "pending-epoch"     // a ticket's epoch is taken for that of its commit
 	NoRemainder     Flaw = "no-remainder"      // a lost part leaves nothing in the token
 	ListedDDL       Flaw = "listed-ddl"        // the end of a commit that ran DDL meets its ticket
+	ReplicasProof   Flaw = "replicas-proof"    // a proof that lacks the primary's word answers a ticket whose commit the node has not seen
 	MergeByID       Flaw = "merge-by-id"       // a part covers those with lower ids
 	MergeByEnd      Flaw = "merge-by-end"      // a part covers those whose commits end earlier
 )
