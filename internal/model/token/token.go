@@ -116,9 +116,10 @@ func (s *scanner) part(p *Part) error {
 		return ErrFormat
 	}
 	s.at += len(prefix) - 1
-	p.Shard = keyspace.Shard(s.number(10, math.MaxUint16))
-	epoch, log := s.number(10, math.MaxUint64), s.number(10, math.MaxUint32)
-	lsn := s.number(16, math.MaxUint64)
+	p.Shard = keyspace.Shard(s.number(math.MaxUint16))
+	epoch, log := s.number(math.MaxUint64), s.number(math.MaxUint32)
+	s.failed = !s.dot() || s.failed
+	lsn := s.hexadecimal(caseBits)
 	key := s.key()
 	if s.failed || !p.setFields(epoch, log) || !s.endsPart() {
 		return ErrMalformed
@@ -140,18 +141,11 @@ func (s *scanner) dot() bool {
 	return true
 }
 
-func (s *scanner) number(base, limit uint64) (n uint64) {
-	dotted, length := s.dot(), 0
-	for _, c := range s.text[s.at:] {
-		d := uint64(digits[c])
-		// Fifteen digits cannot overflow, which spares almost every token the division.
-		if d >= base || length >= 15 && n > (math.MaxUint64-d)/base {
-			break
-		}
-		n, length = n*base+d, length+1
-	}
-	s.at += length
-	s.failed = s.failed || !dotted || length == 0 || n > limit
+// number reads one of a position's decimal fields.
+func (s *scanner) number(limit uint64) uint64 {
+	dotted := s.dot()
+	n := s.decimal()
+	s.failed = s.failed || !dotted || n > limit
 	return n
 }
 
@@ -160,11 +154,9 @@ func (s *scanner) key() []byte {
 	if !s.dot() {
 		return nil
 	}
-	key, length := s.text[s.at:], 0
-	for length < len(key) && sextets[key[length]] != none {
-		length++
-	}
-	s.at += length
+	start := s.at
+	s.skipSextets()
+	key, length := s.text[start:], s.at-start
 	spareBits := length * 6 % 8
 	s.failed = s.failed || length == 0 || length > MaxEncodedKeyBytes || spareBits == 6 ||
 		sextets[key[length-1]]&(1<<spareBits-1) != 0

@@ -169,3 +169,20 @@ func TestLoweringAPartNeitherMakesNorLosesItsRecord(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkParse(b *testing.B) {
+	for name, text := range map[string]string{
+		"position": "f1.17.14321000000000100001.2938475610.9c4100000a56d1f8.dHJpcHM6MTIzNDU2",
+		"ticket":   "f2.p.11.9c41.22f6a.1.1.1793a4cd.a56d1f8.3b91c2.dHJpcHM6MTIzNDU2",
+	} {
+		b.Run(name, func(b *testing.B) {
+			var parts []token.Part
+			var err error
+			for bytes := []byte(text); b.Loop(); {
+				if parts, err = token.Parse(parts[:0], bytes); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
