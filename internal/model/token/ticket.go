@@ -122,14 +122,22 @@ func (s *scanner) ticket(p *Part) error {
 }
 
 // field reads one of a ticket's numbers, in its one spelling.
-func (s *scanner) field(limit uint64) uint64 {
-	dotted := s.dot()
-	start := s.at
-	n := s.hexadecimal(0)
-	leadingZero := s.at-start > 1 && s.text[start] == '0'
-	s.failed = s.failed || !dotted || leadingZero || n > limit
+func (s *scanner) field(limit uint64) (n uint64) {
+	dotted, length := s.dot(), 0
+	for _, c := range s.text[s.at:] {
+		d := lowerCaseDigits[c]
+		if d == none {
+			break
+		}
+		n, length = n<<4|uint64(d), length+1
+	}
+	leadingZero := length > 1 && s.text[s.at] == '0'
+	s.at += length
+	s.failed = s.failed || !dotted || length == 0 || length > 16 || leadingZero || n > limit
 	return n
 }
+
+var lowerCaseDigits = values("0123456789abcdef")
 
 func (p *Part) appendTicket(dst []byte) []byte {
 	dst = append(append(dst, ticketPrefix...), letters[p.Kind])

@@ -86,7 +86,8 @@ func Parse(dst []Part, text []byte) ([]Part, error) {
 		return dst, ErrTooLong
 	}
 	parts := dst
-	for s := (scanner{text: text}); s.at < len(text); s.at++ {
+	var s scanner // Inside the for statement it would be copied at each turn.
+	for s.text = text; s.at < len(text); s.at++ {
 		if text[s.at] == ',' {
 			continue
 		}
@@ -119,7 +120,7 @@ func (s *scanner) part(p *Part) error {
 	p.Shard = keyspace.Shard(s.number(math.MaxUint16))
 	epoch, log := s.number(math.MaxUint64), s.number(math.MaxUint32)
 	s.failed = !s.dot() || s.failed
-	lsn := s.hexadecimal(caseBits)
+	lsn := s.hexadecimal()
 	key := s.key()
 	if s.failed || !p.setFields(epoch, log) || !s.endsPart() {
 		return ErrMalformed

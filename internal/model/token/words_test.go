@@ -15,7 +15,7 @@ func FuzzWordsAreReadAsStrconvReadsThem(f *testing.F) {
 		f.Add(text, uint8(0))
 		f.Add(text, uint8(9))
 	}
-	decimal, small, mixed, sextet := regexp.MustCompile(`^[0-9]*`), regexp.MustCompile(`^[0-9a-f]*`), regexp.MustCompile(`^[0-9a-fA-F]*`), regexp.MustCompile(`^[-\w]*`)
+	decimal, hexadecimal, sextet := regexp.MustCompile(`^[0-9]*`), regexp.MustCompile(`^[0-9a-fA-F]*`), regexp.MustCompile(`^[-\w]*`)
 	f.Fuzz(func(t *testing.T, text string, before uint8) {
 		check := func(form *regexp.Regexp, base int, read func(*scanner) uint64) {
 			s := scanner{text: []byte(strings.Repeat("1", int(before)) + text), at: int(before)}
@@ -27,8 +27,7 @@ func FuzzWordsAreReadAsStrconvReadsThem(f *testing.F) {
 			}
 		}
 		check(decimal, 10, (*scanner).decimal)
-		check(small, 16, func(s *scanner) uint64 { return s.hexadecimal(0) })
-		check(mixed, 16, func(s *scanner) uint64 { return s.hexadecimal(caseBits) })
+		check(hexadecimal, 16, (*scanner).hexadecimal)
 		check(sextet, 10, func(s *scanner) uint64 { s.skipSextets(); return 0 })
 	})
 }
