@@ -117,10 +117,9 @@ func (s *scanner) part(p *Part) error {
 		return ErrFormat
 	}
 	s.at += len(prefix) - 1
-	p.Shard = keyspace.Shard(s.number(math.MaxUint16))
-	epoch, log := s.number(math.MaxUint64), s.number(math.MaxUint32)
-	s.failed = !s.dot() || s.failed
-	lsn := s.hexadecimal()
+	p.Shard = keyspace.Shard(s.number(10, math.MaxUint16))
+	epoch, log := s.number(10, math.MaxUint64), s.number(10, math.MaxUint32)
+	lsn := s.number(16, math.MaxUint64)
 	key := s.key()
 	if s.failed || !p.setFields(epoch, log) || !s.endsPart() {
 		return ErrMalformed
@@ -142,11 +141,18 @@ func (s *scanner) dot() bool {
 	return true
 }
 
-// number reads one of a position's decimal fields.
-func (s *scanner) number(limit uint64) uint64 {
-	dotted := s.dot()
-	n := s.decimal()
-	s.failed = s.failed || !dotted || n > limit
+func (s *scanner) number(base, limit uint64) (n uint64) {
+	dotted, length := s.dot(), 0
+	for _, c := range s.text[s.at:] {
+		d := uint64(digits[c])
+		// Fifteen digits cannot overflow, which spares almost every token the division.
+		if d >= base || length >= 15 && n > (math.MaxUint64-d)/base {
+			break
+		}
+		n, length = n*base+d, length+1
+	}
+	s.at += length
+	s.failed = s.failed || !dotted || length == 0 || n > limit
 	return n
 }
 
@@ -155,9 +161,11 @@ func (s *scanner) key() []byte {
 	if !s.dot() {
 		return nil
 	}
-	start := s.at
-	s.skipSextets()
-	key, length := s.text[start:], s.at-start
+	key, length := s.text[s.at:], 0
+	for length < len(key) && sextets[key[length]] != none {
+		length++
+	}
+	s.at += length
 	spareBits := length * 6 % 8
 	s.failed = s.failed || length == 0 || length > MaxEncodedKeyBytes || spareBits == 6 ||
 		sextets[key[length-1]]&(1<<spareBits-1) != 0
