@@ -21,6 +21,13 @@ func MaxParts(shards int) int { return 128 + 16*shards }
 //
 // Tickets come last, and have rules and room of their own: see compactTickets.
 func Compact(parts []Part) []Part {
+	if len(parts) < 2 || sortLoners(parts) {
+		return parts
+	}
+	return compactAny(parts)
+}
+
+func compactAny(parts []Part) []Part {
 	positions := 0
 	for i := range parts {
 		if !parts[i].IsTicket() {
@@ -30,6 +37,37 @@ func Compact(parts []Part) []Part {
 	}
 	tickets := compactTickets(parts[positions:])
 	return append(compactPositions(parts[:positions]), tickets...)
+}
+
+// sortLoners is all of Compact for the usual token: a short one, in which no two positions are of one shard, nor two tickets.
+// It reports false for any other, which it leaves as it was.
+func sortLoners(parts []Part) bool {
+	const most = 12
+	if len(parts) > most {
+		return false
+	}
+	var sections [most]section
+	positionBytes, ticketBytes := -1, -1
+	for i := range parts {
+		if sections[i] = section(parts[i].Shard); parts[i].IsTicket() {
+			sections[i] += ticketSections
+			ticketBytes += 1 + parts[i].length()
+		} else {
+			positionBytes += 1 + parts[i].length()
+		}
+		if slices.Contains(sections[:i], sections[i]) {
+			return false
+		}
+	}
+	if max(positionBytes, ticketBytes) > CompactBytes {
+		return false
+	}
+	for next := range parts {
+		for i := next; i > 0 && sections[i] < sections[i-1]; i-- {
+			sections[i], sections[i-1], parts[i], parts[i-1] = sections[i-1], sections[i], parts[i-1], parts[i]
+		}
+	}
+	return true
 }
 
 func compactPositions(parts []Part) []Part {
@@ -42,9 +80,7 @@ func compactPositions(parts []Part) []Part {
 		}
 		return bytes.Compare(a.Key, b.Key)
 	})
-	if parts = dropCovered(foldEpochs(parts)); surelyShort(parts, maxNumbersBytes) {
-		return parts
-	}
+	parts = dropCovered(foldEpochs(parts))
 	for excess := length(parts) - CompactBytes; excess > 0; {
 		longest := longestLog(parts)
 		if longest < 2 {
@@ -200,26 +236,4 @@ func longestLog(parts []Part) (most int) {
 		most, parts = max(most, count), parts[count:]
 	}
 	return most
-}
-
-// maxNumbersBytes is the longest that a part can be without its key, with the dot and comma around that.
-const maxNumbersBytes = len("f1.65535.18446744073709551615.4294967295.ffffffffffffffff.,")
-
-// surelyShort spares most tokens from being written twice, once to learn their length.
-func surelyShort(parts []Part, numbersBytes int) bool {
-	most := len(parts) * numbersBytes
-	for i := range parts {
-		most += len(parts[i].Key)
-	}
-	return most <= CompactBytes
-}
-
-// length is that of the parts' text.
-func length(parts []Part) int {
-	var buffer [maxTicketBytes + MaxEncodedKeyBytes]byte
-	total := len(parts) - 1
-	for _, part := range parts {
-		total += len(part.appendTo(buffer[:0]))
-	}
-	return total
 }

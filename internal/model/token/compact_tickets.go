@@ -9,9 +9,6 @@ import (
 // TicketBytes is the length past which Compact gives up naming each transaction. It has room for about forty.
 const TicketBytes = 4 * CompactBytes
 
-// maxTicketBytes is the longest that a ticket can be without its key, with the dot and comma around that.
-const maxTicketBytes = len("f2.c.ffff.ffff.ffffffff.7fffffffffffffff.ffffffff.3fffffff.7fffffffffffffff.7fffffffffffffff.7fffffffffffffff.,")
-
 // compactTickets is Compact for tickets alone. Nothing tells in which order two pending transactions commit, so neither can be dropped.
 // Past CompactBytes they lose their keys, and past TicketBytes the oldest of each log become one part of kind Many.
 func compactTickets(parts []Part) []Part {
@@ -19,7 +16,7 @@ func compactTickets(parts []Part) []Part {
 		return parts
 	}
 	parts = dropCoveredTickets(parts)
-	if len(parts) < 2 || surelyShort(parts, maxTicketBytes) || length(parts) <= CompactBytes {
+	if len(parts) < 2 || length(parts) <= CompactBytes {
 		return parts
 	}
 	for i := range parts {

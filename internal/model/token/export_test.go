@@ -5,3 +5,6 @@ var SpelledLSN = (*Part).spelledLSN
 
 // Interleave is how a session merges its tokens.
 var Interleave = interleave
+
+// These are Compact without its short cut, and the length of some parts' text.
+var CompactAny, Length = compactAny, length

@@ -2,7 +2,9 @@ package token_test
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/freshet/freshet/internal/model/token"
@@ -35,6 +37,38 @@ func TestCompactTokensInterleaveAsTheyJoin(t *testing.T) {
 		other, _ := token.Join(b)
 		if got, want := token.Interleave(again, other), token.Merge(again, other); got != want {
 			t.Fatalf("%s\nand %s\ngave %s\nnot %s", again, other, got, want)
+		}
+	}
+}
+
+func TestCompactsShortCutChangesNothing(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 20_000 {
+		var text []byte
+		for range random.IntN(16) {
+			text = append(append(text, randomPart(random, 100)...), ',')
+		}
+		parts, err := token.Parse(nil, text)
+		got, want := token.Append(nil, token.Compact(slices.Clone(parts))), token.Append(nil, token.CompactAny(parts))
+		if err != nil || string(got) != string(want) {
+			t.Fatalf("%s\ngave %s\nnot %s: %v", text, got, want, err)
+		}
+	}
+}
+
+func TestNumbersOfEachLengthAreSpelledAsTheyWereRead(t *testing.T) {
+	numbers := []uint64{math.MaxUint64}
+	for n := uint64(1); n < math.MaxUint64/10; n *= 10 {
+		numbers = append(numbers, n-1, n, 10*n-1, 10*n)
+	}
+	for shift := range 64 {
+		numbers = append(numbers, 1<<shift-1, 1<<shift)
+	}
+	for _, n := range numbers {
+		text := fmt.Sprintf("f1.%d.%d.1.%x.YQ,f2.p.0.0.0.%x.1.1.8.3", n%60_000, n, n, n>>1)
+		parts, err := token.Parse(nil, []byte(text))
+		if got := token.Append(nil, parts); err != nil || string(got) != text || token.Length(parts) != len(text) {
+			t.Errorf("%s became %s of length %d: %v", text, got, token.Length(parts), err)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package token
 import (
 	"bytes"
 	"math"
-	"strconv"
 
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -139,21 +138,17 @@ func (s *scanner) field(limit uint64) (n uint64) {
 
 var lowerCaseDigits = values("0123456789abcdef")
 
-func (p *Part) appendTicket(dst []byte) []byte {
-	dst = append(append(dst, ticketPrefix...), letters[p.Kind])
-	for _, n := range [...]uint64{
+// ticketFields returns the numbers of a ticket's text.
+func (p *Part) ticketFields() (fields [9]uint64, count int) {
+	fields = [...]uint64{
 		uint64(p.Shard), uint64(p.Badge), uint64(p.Database), uint64(p.Epoch), uint64(p.Position.Timeline),
-		uint64(p.Incarnation % (1 << incarnationBits)), uint64(p.Mark()), uint64(p.ID),
-	} {
-		dst = appendField(dst, n)
+		uint64(p.Incarnation % (1 << incarnationBits)), uint64(p.Mark()), uint64(p.ID), uint64(p.End),
 	}
 	switch p.Kind {
-	case Committed:
-		dst = appendField(dst, uint64(p.End))
+	case Pending:
+		return fields, len(fields) - 1
 	case Many:
-		dst = appendField(dst, uint64(p.First))
+		fields[len(fields)-1] = uint64(p.First)
 	}
-	return p.appendKey(dst)
+	return fields, len(fields)
 }
-
-func appendField(dst []byte, n uint64) []byte { return strconv.AppendUint(append(dst, '.'), n, 16) }

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"strconv"
 
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -197,25 +196,6 @@ func Append(dst []byte, parts []Part) []byte {
 			dst = append(dst, ',')
 		}
 		dst = parts[i].appendTo(dst)
-	}
-	return dst
-}
-
-func (p *Part) appendTo(dst []byte) []byte {
-	if p.IsTicket() {
-		return p.appendTicket(dst)
-	}
-	epoch, log := p.fields()
-	dst = strconv.AppendUint(append(dst, prefix...), uint64(p.Shard), 10)
-	dst = strconv.AppendUint(append(dst, '.'), epoch, 10)
-	dst = strconv.AppendUint(append(dst, '.'), log, 10)
-	dst = strconv.AppendUint(append(dst, '.'), p.lsnField(), 16)
-	return p.appendKey(dst)
-}
-
-func (p *Part) appendKey(dst []byte) []byte {
-	if len(p.Key) > 0 {
-		dst = append(append(dst, '.'), p.Key...)
 	}
 	return dst
 }
