@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/edge/wire"
@@ -205,7 +206,9 @@ func (s *connection) get(get *wire.Get) {
 		return
 	}
 	s.out.Buf = wire.AppendPending(s.out.Buf, get.ID)
-	s.await(&waiter{asked: question}, min(get.Wait, maxWait), get.Lot)
+	w := frameWaiters.Get().(*waiter)
+	w.asked = question
+	s.await(w, min(get.Wait, maxWait), get.Lot)
 }
 
 // sendAnswer counts freshness from the get's arrival. The client counts it from when it sent the
@@ -270,5 +273,10 @@ func (s *connection) sendFrames(answered []*waiter) {
 			s.sendAnswer(w.asked, &w.answer)
 		}
 		s.dismiss(w)
+		*w = waiter{}
+		frameWaiters.Put(w)
 	}
 }
+
+// frameWaiters holds waiters whose answers have been written. A cold node makes one for most reads.
+var frameWaiters = sync.Pool{New: func() any { return new(waiter) }}
