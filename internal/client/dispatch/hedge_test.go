@@ -58,3 +58,28 @@ func TestFewReadsAreHedgedWhileEveryNodeHoldsThem(t *testing.T) {
 		t.Errorf("%d of %d reads were hedged", hedges, reads)
 	}
 }
+
+func TestAMissIsHedgedOnlyOnceItIsLateForItsNetwork(t *testing.T) {
+	const trip = 6 * time.Millisecond
+	d := newDispatcher(Options{}.withDefaults())
+	defer d.stop()
+	receivers := attachPair(d)
+	d.now, d.awake, d.usualDelay = dawn, dawn, trip
+	d.admit(&query{receiver: ignore{}, ctx: t.Context(), key: "t:1", submitted: d.now, deadline: never}, &d.failed)
+	d.collect()
+	first := d.calls[0].call.attempts[0]
+	for ; d.stats.Hedges == 0 && d.now < dawn+time.Second; d.now, d.awake = d.now+time.Millisecond, d.awake+time.Millisecond {
+		if d.now == dawn+trip {
+			frame, _, _ := wire.Next(wire.AppendPending(nil, first.id))
+			if err := receivers[first.conn].handleBatch([]wire.Frame{frame}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if d.now >= d.nextSweep {
+			d.sweep(&d.failed)
+		}
+	}
+	if after := d.now - dawn; after < 6*trip || after > 9*trip {
+		t.Errorf("it was hedged after %v", after)
+	}
+}

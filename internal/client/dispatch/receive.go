@@ -148,12 +148,26 @@ func (r *receiver) pending(body []byte) error {
 		r.awaited = true
 		this.pending, this.arrived = true, r.conn.arrived
 		r.conn.sampleSkew(this.left)
+		r.allowForMiss(c)
 		if !c.waited {
 			c.waited = true
 			r.stats.Waited += uint64(1 + c.followers)
 		}
 	}
 	return nil
+}
+
+// allowForMiss puts off the hedge of a call that a node holds, by the round trips that a miss takes inside the tier.
+// On a slow network most misses would otherwise go to a second node, which lacks the row too.
+func (r *receiver) allowForMiss(c *call) {
+	const missTrips = 4
+	if c.waited {
+		return
+	}
+	more := min(missTrips*r.usualDelay, maxNeglect)
+	c.due += more
+	look := &r.calls[c.place].look
+	*look = min(*look+more, r.now+maxNeglect, c.deadline)
 }
 
 func (r *receiver) answer(body []byte) error {
