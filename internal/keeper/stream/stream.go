@@ -210,13 +210,10 @@ func (rd *Reader) steer(now clock.Instant) {
 	if s.state == opening || rd.log.Checked != s.lastChecked || rd.log.Checked >= rd.log.Head {
 		s.lastChecked, s.checkedAt = rd.log.Checked, now
 	}
-	// A source that has just been promoted joins the history once it is named. Until then none of its commits is validated.
-	source := rd.ledger.Member(s.member)
-	promoted := source.Primary && source.History.Descends(rd.ledger.Leadership.History()) && !rd.config.Spec.Members[s.member].Out
 	switch {
-	case source.Started != s.run:
+	case rd.ledger.Member(s.member).Started != s.run:
 		rd.closeStream(now, errRestarted)
-	case !rd.ledger.Leadership.OnHistory(s.member) && !promoted:
+	case !rd.ledger.Leadership.OnHistory(s.member) && !rd.justPromoted(s.member):
 		rd.closeStream(now, errOffHistory)
 	case now.Sub(s.goodAt) > grace:
 		rd.closeStream(now, fmt.Errorf("for %v the member has been %v, and %s is %v",
@@ -226,6 +223,14 @@ func (rd *Reader) steer(now clock.Instant) {
 	default:
 		rd.forceRecord(now)
 	}
+}
+
+// justPromoted reports whether a member will be on the history once it is named. Until then none of its commits is validated.
+// The history may be its own already, if a replica that follows it has answered sooner.
+func (rd *Reader) justPromoted(member int) bool {
+	m, l := rd.ledger.Member(member), &rd.ledger.Leadership
+	followed := m.History.Equal(l.History()) && l.Unadmitted(member) && l.Primary() < 0
+	return m.Primary && !rd.config.Spec.Members[member].Out && (m.History.Descends(l.History()) || followed)
 }
 
 // forceRecord gets the primary to write a record: a replica needs one to create a slot, and a probed
