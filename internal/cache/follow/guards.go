@@ -35,6 +35,8 @@ type pulse struct {
 	delay, quickest time.Duration
 	// answered is when the last poll that has been answered was sent.
 	answered clock.Instant
+	// overdueAt is when a want to it last had to be repeated.
+	overdueAt clock.Instant
 }
 
 func (p *pulse) await(now clock.Instant) {
@@ -160,12 +162,12 @@ func (ks *Keepers) GuardFor(key string) *Link {
 // A guard that answers polls may yet be too slow for its half of the keys, or be waiting for a member. If the
 // origin limit is what they lack, both guards leave wants unanswered, and each want stays where it is.
 func (ks *Keepers) Overdue(now clock.Instant, guard *Link) *Link {
-	guard.overdueAt = now
+	guard.pulse.overdueAt = now
 	other := ks.Guard
 	if other == guard {
 		other = ks.otherGuard
 	}
-	if !ks.IsGuard(other) || (other.overdueAt != 0 && now.Sub(other.overdueAt) < overdueMemory) {
+	if !ks.IsGuard(other) || (other.pulse.overdueAt != 0 && now.Sub(other.pulse.overdueAt) < overdueMemory) {
 		return nil
 	}
 	return other

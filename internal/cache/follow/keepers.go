@@ -207,7 +207,6 @@ type Link struct {
 	aside      bool
 	guard      bool
 	budget     protocol.Budget
-	overdueAt  clock.Instant
 	problem    string
 	proofs     protocol.Proofs
 	drops      protocol.Drops

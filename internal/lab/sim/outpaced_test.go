@@ -85,3 +85,22 @@ func TestAGuardThatIsSlowToReachItsMembersLosesItsWantsToTheOther(t *testing.T) 
 		t.Error("reads were refused, with permits to spare")
 	}
 }
+
+func TestWantsStayWithTheirGuardWhileBothLackPermits(t *testing.T) {
+	t.Parallel()
+	calls, moved := &crowd{clients: 10, keys: 1, perSecond: 800}, 0
+	scarce(t, 1, 400, func(w *World) {
+		guards := map[string]placement.NodeID{}
+		w.network.watch = func(_, to placement.NodeID, message protocol.Message) {
+			if want := message.Want; want != nil && want.Wait > 0 {
+				if last, asked := guards[want.Key]; asked && last != to {
+					moved++
+				}
+				guards[want.Key] = to
+			}
+		}
+	}, calls)
+	if moved > calls.calls/10 {
+		t.Errorf("%d wants moved, of %d calls", moved, calls.calls)
+	}
+}
