@@ -124,6 +124,7 @@ func (r *runner) Probe(member int, question origin.Question) {
 	}
 	m := p.member
 	p.asked = w.Now()
+	w.counts.Probes++
 	r.resend(member, p, func() {
 		m.Probe(&p.session, question, func(sample origin.Sample, err error) {
 			if !w.setup.NoScouts {

@@ -104,6 +104,8 @@ type Counts struct {
 	LookupHits, TooLong int
 	// Copied counts the rows that nodes gave each other on request.
 	Copied int
+	// Probes counts those of all keepers.
+	Probes int
 	// Loaded counts the saved rows that nodes have taken.
 	Loaded int
 	// Ticketed is among Writes. TicketHits counts the hits of reads that brought a ticket.
