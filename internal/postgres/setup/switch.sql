@@ -1,4 +1,5 @@
--- Release 0.5's clients reject a ticket, also one that another service passes on. So a shard gives none until it is switched on.
+-- Tickets halve what a write with a token costs the primary (journal/tickets.md). But release 0.5's clients reject one, also one that
+-- another service passes on. So an upgraded shard gives none until its operator switches them on, once no such client is left.
 -- The switch is a function, which a dump keeps and a subscriber need not know. A plan that names it is renewed when it changes.
 
 -- For the operator. It takes the rights of the set-up's role.
