@@ -23,6 +23,8 @@ type Client struct {
 	cookieDomain string
 	// shared is set only in the copy that Session.On makes, so that other sessions need no room for it.
 	shared *token.Session
+	// causal is likewise set only in the copy that Session.Causal makes.
+	causal bool
 }
 
 // Connect returns a client within 0.2 s of the first node's answer, and an error if none answers or they are

@@ -50,7 +50,7 @@ func startLocally(ctx context.Context, settings dispatch.Options) (*dispatch.Dis
 
 // localSource is the client's local reader, or one of its batches.
 type localSource interface {
-	Read(key string, session *token.Session, buffer *[]byte) (row []byte, ok bool)
+	Read(key string, mode read.Mode, session *token.Session, buffer *[]byte) (row []byte, ok bool)
 }
 
 // readLocally answers a read from the memory of the machine's own node, if that can prove it.
@@ -59,10 +59,10 @@ func (c *Client) readLocally(ctx context.Context, from localSource, request disp
 		return nil, false
 	}
 	if c.observe == nil {
-		return from.Read(key, request.Session, buffer)
+		return from.Read(key, request.Mode, request.Session, buffer)
 	}
 	start := time.Now()
-	row, ok := from.Read(key, request.Session, buffer)
+	row, ok := from.Read(key, request.Mode, request.Session, buffer)
 	if ok {
 		c.observe(Observation{Context: ctx, Key: key, Took: time.Since(start)})
 	}
@@ -127,15 +127,10 @@ func (c *Client) sift(keys []string, answered func(from localSource, index int) 
 	if c.local == nil {
 		return remainder{keys: keys}
 	}
-	batch := c.local.Begin()
-	defer batch.End()
-	for i, expected := 0, 0; i < len(keys); i++ {
-		if i == expected {
-			expected += batch.Expect(keys[i:])
-		}
+	c.local.Offer(keys, func(batch *local.Batch, i int) {
 		if !answered(batch, i) {
 			rest.keys, rest.places = append(rest.keys, keys[i]), append(rest.places, i)
 		}
-	}
+	})
 	return rest
 }

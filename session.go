@@ -35,9 +35,13 @@ func (s *Session) On(client *Client) *Session {
 	if s.client == client {
 		return s
 	}
-	joined := *client
-	joined.shared = s.tokens()
-	return &Session{client: &joined}
+	return s.through(*client, s.client != nil && s.client.causal)
+}
+
+// through returns the same session with a client of its own.
+func (s *Session) through(client Client, causal bool) *Session {
+	client.shared, client.causal = s.tokens(), causal
+	return &Session{client: &client}
 }
 
 func (s *Session) tokens() *token.Session {
@@ -105,5 +109,8 @@ func (s *Session) GetManyAsync(ctx context.Context, keys []string, each ManyCall
 
 func (s *Session) request(mode read.Mode) dispatch.Request {
 	s.noting().Note(s.tokens())
+	if mode == read.Session && s.client.causal {
+		mode = read.Causal
+	}
 	return dispatch.Request{Mode: mode, Session: s.tokens()}
 }

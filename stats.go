@@ -20,6 +20,8 @@ type Stats struct {
 	Hedges, Retries uint64
 	// Shared counts reads that needed no request of their own, as an identical one was about to be sent.
 	Shared uint64
+	// Snapshots counts the calls of Session.Snapshot, and Reread those that took more than one round.
+	Snapshots, Reread uint64
 	// Writes counts batches sent, each to one node.
 	Writes uint64
 	// Nodes is how many nodes are connected now, and Avoided how many of those reads go around.
@@ -36,7 +38,7 @@ func (c *Client) Stats() Stats {
 	s := c.dispatcher.Stats()
 	stats := Stats{
 		Reads: s.Reads, Failed: s.Failed, Waited: s.Waited, Hedges: s.Hedges, Retries: s.Retries,
-		Shared: s.Shared, Writes: s.Writes, Nodes: s.Nodes, Avoided: s.Avoided,
+		Shared: s.Shared, Snapshots: s.Snapshots, Reread: s.Reread, Writes: s.Writes, Nodes: s.Nodes, Avoided: s.Avoided,
 	}
 	if c.local != nil {
 		stats.Local, stats.LocalProblem = c.local.Hits(), c.local.Problem()

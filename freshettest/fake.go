@@ -16,6 +16,7 @@ import (
 	"github.com/freshet/freshet/internal/model/column"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/span"
 )
 
 // Fake is a node on loopback that answers as the test tells it to. Every key is absent at first, and
@@ -29,6 +30,8 @@ type Fake struct {
 	answers map[string]wire.Answer
 	// changed is closed, and replaced, at each change.
 	changed chan struct{}
+	// span is that of every answer. Each change moves it on, so a snapshot that a change interrupts reads again.
+	span span.Span
 }
 
 // New starts a Fake, which stops when the test ends.
@@ -39,7 +42,7 @@ func New(t testing.TB) *Fake {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = listener.Close() })
-	f := &Fake{t: t, answers: map[string]wire.Answer{}, changed: make(chan struct{})}
+	f := &Fake{t: t, answers: map[string]wire.Answer{}, changed: make(chan struct{}), span: span.Span{Log: span.Log{Run: 1}}}
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			go f.serve(conn)
@@ -103,6 +106,8 @@ func (f *Fake) put(key string, answer wire.Answer) {
 	f.answers[key] = answer
 	close(f.changed)
 	f.changed = make(chan struct{})
+	f.span.From++
+	f.span.Through++
 }
 
 func (f *Fake) answer(get *wire.Get) wire.Answer {
@@ -118,6 +123,9 @@ func (f *Fake) answer(get *wire.Get) wire.Answer {
 	if answer.ID = get.ID; answer.Status != read.Lost {
 		answer.Token = get.Token
 	}
+	if get.Mode == read.Spanned {
+		answer.Token = append(wire.AppendSpan(nil, &f.span), answer.Token...)
+	}
 	return answer
 }
 
@@ -129,7 +137,7 @@ func (f *Fake) serve(conn net.Conn) {
 		version, _ = input.ReadString('\n')
 	}
 	self := placement.Node{ID: "fake", Addr: conn.LocalAddr().String(), State: placement.Active}
-	reply := wire.AppendTopology([]byte(wire.Reply), wire.Topology{Self: self.ID, Nodes: []placement.Node{self}})
+	reply := wire.AppendTopology([]byte(wire.Reply), wire.Topology{Self: self.ID, Nodes: []placement.Node{self}, LastMode: read.LastMode})
 	frames := bufio.NewScanner(input)
 	frames.Split(func(data []byte, _ bool) (int, []byte, error) {
 		_, size, err := wire.Next(data)

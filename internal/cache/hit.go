@@ -29,7 +29,7 @@ func (c *Cache) Try(read *Read, answer *Answer) bool {
 	if ref.CountUse() {
 		c.siblings.Used(read.Key)
 	}
-	if len(read.Token) > fresh.LongToken {
+	if len(read.Token) > fresh.LongToken || read.isReread() {
 		ref.Release()
 		return false
 	}
@@ -87,4 +87,5 @@ func (c *Cache) judge(meta *memory.Meta, slot keyspace.Slot, read *Read, answer 
 // It is small enough to be inlined in a hit.
 func (a *Answer) decide(pass *fresh.Pass) {
 	a.Status, a.Cause, a.Reason, a.Token, a.FreshUntil = pass.Status, pass.Cause, pass.Reason, pass.Token, pass.FreshUntil
+	a.Span = pass.Span
 }

@@ -67,6 +67,9 @@ func (s *waiting) await(now clock.Instant, w *waiter, key string, bucket keyspac
 		return
 	}
 	slot := keyspace.SlotOf(w.Key)
+	if w.isReread() {
+		s.feed.Pin(now, key)
+	}
 	if s.feed.Patch(key, slot); s.rejects(w, key, bucket) || s.answerFromMemory(w, slot) {
 		return
 	}
@@ -91,6 +94,10 @@ func (s *waiting) await(now clock.Instant, w *waiter, key string, bucket keyspac
 		if w.need != wal.Never || s.feed.Tracks(wq.key) && !s.feed.View().Solo {
 			w.patience = now.Add(s.keepers.FeedPatience())
 		}
+	}
+	if s.awaitsFeedAlone(w, key) {
+		s.watchFeed(wq)
+		w.patience = w.deadline
 	}
 	s.fills.seekFill(now, wq)
 }
@@ -181,6 +188,9 @@ func (s *waiting) rejects(w *waiter, key string, bucket keyspace.Bucket) bool {
 }
 
 func (s *waiting) answerFromMemory(w *waiter, slot keyspace.Slot) bool {
+	if w.isReread() && s.answerFromReplaced(w, slot) {
+		return true
+	}
 	ref, ok := s.cache.memory.Peek(w.Key)
 	if !ok {
 		return false
@@ -265,7 +275,7 @@ func (s *waiting) retry(now clock.Instant, wq *queue) {
 		if s.answerFromMemory(w, wq.slot) || s.takeEnds(now, wq, w) {
 			return true
 		}
-		if w.need <= s.feed.View().Applied {
+		if w.need <= s.feed.View().Applied && !s.awaitsFeedAlone(w, wq.key) {
 			w.patience = 0
 		}
 		if horizon := s.feed.View().Horizon; w.Mode == Strict && now < w.patience && horizon >= w.Arrived {

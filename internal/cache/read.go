@@ -7,6 +7,7 @@ import (
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/span"
 )
 
 // What a read asks for and how it ends, which package read explains.
@@ -27,6 +28,9 @@ type Read struct {
 	Key   []byte
 	Token []byte
 	Mode  Mode
+	// Demand must be zero unless the read is Spanned.
+	Demand    span.Demand
+	rechecked bool
 	// Asker and Waiting, which counts its client's other waiting reads, matter only to a read that is no hit.
 	Asker   read.Asker
 	Waiting int
@@ -44,7 +48,7 @@ type Read struct {
 }
 
 func (r *Read) terms() *fresh.Read {
-	return &fresh.Read{Key: r.Key, Token: r.Token, Mode: r.Mode, Arrived: r.Arrived, Lasts: r.Lasts}
+	return &fresh.Read{Key: r.Key, Token: r.Token, Mode: r.Mode, Arrived: r.Arrived, Lasts: r.Lasts, Demand: r.Demand, Rechecked: r.rechecked}
 }
 
 // Answer is the result of a read.
@@ -55,6 +59,8 @@ type Answer struct {
 	Token []byte
 	// FreshUntil is when a Found or Absent answer stops being within the staleness bound.
 	FreshUntil clock.Instant
+	// Span says where such an answer to a Spanned read is true.
+	Span span.Span
 	// Reason explains any other status.
 	Reason string
 	// Cause is the kind of a refusal.

@@ -95,13 +95,14 @@ type workspace struct {
 	requests []request
 	gets     [prefetchBatch]wire.Get
 	// ends holds the offset in the input at which each get of a batch ends.
-	ends    [prefetchBatch]int
-	keys    [][]byte
-	read    cache.Read
-	answer  cache.Answer
-	hits    cache.Hits
-	metered meter.Batch
-	batch   cache.Batch
+	ends     [prefetchBatch]int
+	keys     [][]byte
+	read     cache.Read
+	answer   cache.Answer
+	hits     cache.Hits
+	metered  meter.Batch
+	batch    cache.Batch
+	snapshot quickSnapshot
 }
 
 var workspaces = sync.Pool{New: func() any {
@@ -291,9 +292,7 @@ func (s *connection) try(key, sessionToken []byte, mode cache.Mode) *cache.Answe
 	}
 	read := &s.work.read
 	read.Key, read.Token, read.Mode, read.Arrived, read.Ordered = key, sessionToken, mode, s.now, s.frames == nil
-	if read.Waiting = s.waiting - s.background; s.behalf.Client != 0 {
-		read.Waiting = int(s.behalf.Waiting)
-	}
+	read.Waiting = s.othersWaiting()
 	answer := &s.work.answer
 	if !s.server.options.Cache.Try(read, answer) {
 		return nil
@@ -313,10 +312,22 @@ func (s *connection) try(key, sessionToken []byte, mode cache.Mode) *cache.Answe
 	return answer
 }
 
+// othersWaiting counts the waiting reads of the client whose read is being run.
+func (s *connection) othersWaiting() int {
+	if s.behalf.Client != 0 {
+		return int(s.behalf.Waiting)
+	}
+	return s.waiting - s.background
+}
+
+func (s *connection) asker(lot read.Lot) read.Asker {
+	return read.Asker{Client: read.Client(s.id).For(s.behalf), Lot: lot, Background: s.behalf.Background()}
+}
+
 // await hands the read that try could not answer to the cache.
 func (s *connection) await(w *waiter, wait time.Duration, lot read.Lot) {
 	s.misses++
-	s.work.read.Asker = read.Asker{Client: read.Client(s.id).For(s.behalf), Lot: lot, Background: s.behalf.Background()}
+	s.work.read.Asker = s.asker(lot)
 	read := &s.work.read
 	w.metered = s.server.options.Meter.Begin(read.Key, read.Mode, s.now)
 	var refusal *cache.Answer

@@ -13,6 +13,7 @@ import (
 	"github.com/freshet/freshet/internal/model/column"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/model/token"
 )
 
@@ -45,6 +46,7 @@ type asked struct {
 	arrived clock.Instant
 	table   string
 	types   *column.Type
+	mode    cache.Mode
 }
 
 // typeSpan is the types of all tables when a get arrived, and when it was answered. Its row may be of either.
@@ -88,7 +90,7 @@ func (s *connection) tellPlacement(m *placement.Map, cluster placement.Cluster) 
 	if s.frames.wantsHoldings {
 		s.out.Buf = wire.AppendHolding(s.out.Buf, wire.HoldingOf(s.server.self(), m, cluster))
 	} else {
-		s.out.Buf = wire.AppendTopology(s.out.Buf, wire.Topology{Self: s.server.self(), Nodes: m.Nodes, Cluster: cluster, Copies: m.Plan.Now})
+		s.out.Buf = wire.AppendTopology(s.out.Buf, wire.Topology{Self: s.server.self(), Nodes: m.Nodes, Cluster: cluster, Copies: m.Plan.Now, LastMode: read.LastMode})
 	}
 }
 
@@ -107,6 +109,8 @@ func (s *connection) runFrames(input []byte) int {
 		err = fmt.Errorf("a frame of %d bytes is too large", size)
 	case size > len(input):
 		return 0
+	case frame.Kind == wire.KindGet:
+		err = s.snapshotGet(frame.Body)
 	case frame.Kind == wire.KindPing:
 		s.shedByClient(uint64(wire.ParsePing(frame.Body)))
 		s.tellClock()
@@ -146,10 +150,10 @@ func (s *connection) runGets(input []byte) (used int) {
 	return s.countGets(ran)
 }
 
-// nextGet returns the size of the get at the start of input, or zero if anything else is there.
+// nextGet returns the size of the get at the start of input, or zero if anything else is there, or a get of several keys.
 func nextGet(input []byte, get *wire.Get) int {
 	frame, size, err := wire.Next(input)
-	if err != nil || frame.Kind != wire.KindGet || size > wire.MaxGetBytes || wire.ParseGet(frame.Body, get) != nil {
+	if err != nil || frame.Kind != wire.KindGet || size > wire.MaxGetBytes || wire.ParseGet(frame.Body, get) != nil || get.Mode == read.Snapshot {
 		return 0
 	}
 	return size
@@ -180,19 +184,26 @@ func (s *connection) get(get *wire.Get) {
 	if s.frames.clock != s.now {
 		s.tellClock()
 	}
-	if get.Mode > cache.Strict {
+	switch get.Mode {
+	case read.ShardOf, read.Join:
 		s.out.Buf = wire.AppendAnswer(s.out.Buf, s.answerQuestion(get))
-		return
+	case read.Spanned:
+		s.spannedGet(get)
+	default:
+		if !s.answerWithHit(get) {
+			s.getTheLongWay(get)
+		}
 	}
-	if s.answerWithHit(get) {
-		return
-	}
+}
+
+// getTheLongWay serves a get that is no usual hit.
+func (s *connection) getTheLongWay(get *wire.Get) {
 	s.behalf = get.Behalf
 	table, _, _ := bytes.Cut(get.Key, []byte(":"))
 	if string(table) != s.frames.table {
 		s.frames.table = string(table)
 	}
-	question := asked{get.ID, s.now, s.frames.table, s.server.options.Types()}
+	question := asked{get.ID, s.now, s.frames.table, s.server.options.Types(), get.Mode}
 	if answer := s.try(get.Key, get.Token, get.Mode); answer != nil {
 		s.sendAnswer(question, answer)
 		answer.Return()
@@ -225,6 +236,9 @@ func (s *connection) sendAnswer(question asked, answer *cache.Answer) {
 		Row:    answer.Row,
 		Reason: answer.Reason,
 	}
+	if question.mode == read.Spanned {
+		frame.Token = s.spanned(&answer.Span, answer.Token)
+	}
 	s.out.Buf = wire.AppendAnswer(s.out.Buf, &frame)
 }
 
@@ -255,7 +269,13 @@ func (s *connection) describe(question asked) {
 			s.describeTable(other, typeSpan{span.after, span.after})
 		}
 	}
-	s.describeTable(table, span)
+	if question.mode != read.Snapshot {
+		s.describeTable(table, span)
+		return
+	}
+	for table := range span.after.Members {
+		s.describeTable(table, span)
+	}
 }
 
 func (s *connection) describeTable(table string, span typeSpan) {

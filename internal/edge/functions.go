@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/model/token"
 )
 
@@ -15,11 +16,16 @@ const maxJoinBytes = 256 << 10
 func (s *connection) fcall(args [][]byte) {
 	name, keyCount, rest := string(args[1]), string(args[2]), args[3:]
 	mode := cache.Session
-	if name == "get_strict" || name == "get_many_strict" {
+	switch name {
+	case "get_strict", "get_many_strict":
 		mode = cache.Strict
+	case "get_causal":
+		mode = read.Causal
+	case "get_snapshot":
+		mode = read.Snapshot
 	}
 	switch name {
-	case "get", "get_strict":
+	case "get", "get_strict", "get_causal":
 		if keyCount != "1" || len(rest) < 1 || len(rest) > 2 {
 			s.w.Error("ERR usage: FCALL_RO " + name + " 1 key token; join several tokens with commas, and read several keys with get_many")
 		} else if len(rest) == 1 {
@@ -27,7 +33,7 @@ func (s *connection) fcall(args [][]byte) {
 		} else {
 			s.readOne(rest[0], rest[1], mode, asRowAndToken)
 		}
-	case "get_many", "get_many_strict":
+	case "get_many", "get_many_strict", "get_snapshot":
 		// The keys are plain arguments, since clients refuse to send declared keys of several slots.
 		if keyCount != "0" || len(rest) < 2 {
 			s.w.Error("ERR usage: FCALL_RO " + name + " 0 token key...")
@@ -49,13 +55,13 @@ func (s *connection) fcall(args [][]byte) {
 			s.shardOfCommand(rest[0])
 		}
 	default:
-		s.w.Error("ERR Function not found: Freshet has get, get_strict, get_many, get_many_strict, watch, join and shard_of")
+		s.w.Error("ERR Function not found: Freshet has get, get_strict, get_causal, get_many, get_many_strict, get_snapshot, watch, join and shard_of")
 	}
 }
 
 // undeclaredKeys returns those that a call of a function with no declared key reads.
 func undeclaredKeys(args [][]byte) [][]byte {
-	if !bytes.HasPrefix(args[1], []byte("get_many")) {
+	if !bytes.HasPrefix(args[1], []byte("get_many")) && string(args[1]) != "get_snapshot" {
 		return nil
 	}
 	return args[4:min(len(args), 4+maxBatchKeys)]
@@ -65,11 +71,21 @@ func (s *connection) getMany(keys [][]byte, sessionToken []byte, mode cache.Mode
 	switch short, err := token.Join(string(sessionToken)); {
 	case err != nil:
 		s.w.Error("ERR " + err.Error())
-	case len(short)*len(keys) > maxRequestBytes: // Each key's read parses the token anew.
-		s.w.Error(fmt.Sprintf("ERR with a token of %d bytes, a command may name at most %d keys", len(short), maxRequestBytes/len(short)))
+	case mode == read.Snapshot:
+		s.snapshotCommand(keys, []byte(short))
+	case tooManyForToken(len(keys), len(short)) != "":
+		s.w.Error("ERR " + tooManyForToken(len(keys), len(short)))
 	default:
 		s.readMany(keys, []byte(short), mode, asRowsThenToken)
 	}
+}
+
+// tooManyForToken says why a command may not have so many keys, if so. Each key's read parses the token anew.
+func tooManyForToken(keys, tokenBytes int) string {
+	if keys*tokenBytes <= maxRequestBytes {
+		return ""
+	}
+	return fmt.Sprintf("with a token of %d bytes, a command may name at most %d keys", tokenBytes, maxRequestBytes/tokenBytes)
 }
 
 func (s *connection) join(args [][]byte) {

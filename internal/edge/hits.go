@@ -4,6 +4,7 @@ import (
 	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/edge/wire"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/read"
 )
 
 // This file has the short cut for usual hits. Whatever it declines, try answers in the same words.
@@ -49,9 +50,12 @@ func (s *connection) answerWithHit(get *wire.Get) bool {
 	if h == nil || (h.Pass.Status == cache.Found && !s.frames.knowsRowOf(get.Key, s.server.options.Types())) {
 		return false
 	}
-	start := len(s.out.Buf)
+	start, next := len(s.out.Buf), h.Pass.Token
+	if get.Mode == read.Spanned {
+		next = s.spanned(&h.Pass.Span, next)
+	}
 	s.out.Buf = wire.AppendAnswer(s.out.Buf, &wire.Answer{
-		ID: get.ID, Status: h.Pass.Status, Fresh: h.Pass.FreshUntil.Sub(s.now), Token: h.Pass.Token, Row: h.Row(),
+		ID: get.ID, Status: h.Pass.Status, Fresh: h.Pass.FreshUntil.Sub(s.now), Token: next, Row: h.Row(),
 	})
 	return s.confirm(h, start)
 }

@@ -37,7 +37,7 @@ type waiter struct {
 	metered meter.Pending
 	// bytes is its part of mailbox.waits until it is answered, and then of mailbox.bytes.
 	bytes int
-	// reservedBytes is the size of a row that has been added to mailbox.bytes, and refusedBytes of one that could not be.
+	// reservedBytes is the size of the rows that have been added to mailbox.bytes, and refusedBytes of one that could not be.
 	reservedBytes, refusedBytes int
 	background                  bool
 
@@ -117,7 +117,7 @@ func (w *waiter) reserve(rowBytes int) bool {
 		w.refusedBytes = rowBytes
 		return false
 	}
-	w.reservedBytes = rowBytes
+	w.reservedBytes += rowBytes
 	m.bytes.Add(int64(rowBytes))
 	return true
 }

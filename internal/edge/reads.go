@@ -188,18 +188,25 @@ func (s *connection) forwardLate(w *waiter) {
 	s.forward(remote)
 }
 
-func (s *connection) forward(remote forwarding) {
-	if len(remote.keys) == 0 {
-		return
-	}
+func (s *connection) forwardsContext() context.Context {
 	if s.forwards == nil {
 		s.forwards, s.endForwards = context.WithCancel(s.server.ctx)
 		s.rowBytes = max(s.rowBytes, unknownRowBytes)
 	}
-	behalf := read.Behalf{Client: read.Client(s.id), Waiting: max(uint16(min(s.waiting, read.MostWaiting)), s.behalf.Waiting)}
-	wait := s.limitForwards(remote)
+	return s.forwards
+}
+
+func (s *connection) forwardingBehalf() read.Behalf {
+	return read.Behalf{Client: read.Client(s.id), Waiting: max(uint16(min(s.waiting, read.MostWaiting)), s.behalf.Waiting)}
+}
+
+func (s *connection) forward(remote forwarding) {
+	if len(remote.keys) == 0 {
+		return
+	}
+	forwards, behalf, wait := s.forwardsContext(), s.forwardingBehalf(), s.limitForwards(remote)
 	s.server.tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(s.forwards, wait)
+		ctx, cancel := context.WithTimeout(forwards, wait)
 		defer cancel()
 		reserve := func(i, rowBytes int) bool { return remote.waiters[i].Reserve(rowBytes) }
 		for i, answer := range s.server.options.Forward(ctx, remote.keys, remote.token, remote.mode, behalf, reserve) {

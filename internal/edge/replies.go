@@ -18,10 +18,12 @@ const (
 	asRowsThenToken
 	// asCount shows only how many rows exist, once all the answers are in.
 	asCount
+	// asSnapshot looks like asRowsThenToken, but has one answer for all the rows.
+	asSnapshot
 )
 
 // followsMoved is false of a command that declares no key. redis-py would route it as before, again and again.
-func (f form) followsMoved() bool { return f != asRowsThenToken }
+func (f form) followsMoved() bool { return f != asRowsThenToken && f != asSnapshot }
 
 func succeeded(answer *cache.Answer) bool {
 	return answer.Status == cache.Found || answer.Status == cache.Absent
@@ -29,6 +31,10 @@ func succeeded(answer *cache.Answer) bool {
 
 // write shows a successful answer, and returns the number of rows in it.
 func (f form) write(w *resp.Writer, answer *cache.Answer) (found int) {
+	if f == asSnapshot {
+		showSnapshot(w, answer)
+		return 0
+	}
 	return f.show(w, answer.Status, answer.Row, answer.Token)
 }
 
@@ -60,7 +66,7 @@ func (f form) begin(w *resp.Writer, keys int) {
 		w.Array(keys)
 	case asRowsThenToken:
 		w.Array(keys + 1)
-	case asCount, asRowAndToken:
+	case asCount, asRowAndToken, asSnapshot:
 	}
 }
 
@@ -70,7 +76,7 @@ func (f form) finish(w *resp.Writer, found int, next joinedToken) {
 		w.Int(found)
 	case asRowsThenToken:
 		w.Bulk([]byte(next))
-	case asRow, asRowAndToken:
+	case asRow, asRowAndToken, asSnapshot:
 	}
 }
 

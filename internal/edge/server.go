@@ -72,6 +72,8 @@ type Options struct {
 	Loop *reactor.Loop
 	// Forward serves the keys of a multi-get that other nodes hold. Without it they are an error.
 	Forward Forward
+	// ForwardSpans does that for a snapshot.
+	ForwardSpans ForwardSpans
 	// ForwardsAll, if set, reports whether single keys are forwarded too, for clients that show no sign of cluster mode.
 	ForwardsAll func() bool
 	// Auth defaults to none, which gives every client every right.

@@ -167,7 +167,7 @@ func run(ctx context.Context, cfg *config.Node, logger *slog.Logger, rig Rig) er
 	forwarder := forward.New(forward.Options{Addr: cfg.Advertise, Topology: n.placement.Load, Config: n.config})
 	defer forwarder.Close()
 	n.edge = edge.New(edge.Options{
-		Cache: reader{n.cache, n.ticker}, Hits: n.cache, Loop: loop, Self: cfg.Name, Topology: n.placement.Load, Forward: forwarder.Read, Heard: n.serves, LostKeepers: n.cache.LostKeepers, AfterMisses: n.mesh.FlushSmall,
+		Cache: reader{n.cache, n.ticker}, Hits: n.cache, Loop: loop, Self: cfg.Name, Topology: n.placement.Load, Forward: forwarder.Read, ForwardSpans: forwarder.ReadSpans, Heard: n.serves, LostKeepers: n.cache.LostKeepers, AfterMisses: n.mesh.FlushSmall,
 		Cluster: func() *placement.Cluster { return n.cluster.View().Cluster },
 		Split:   n.cache.Split, Primaries: n.cache.Primaries,
 		ShardOf: n.cache.ShardOf, ResolveTickets: n.cache.ResolveTickets, ForwardsAll: n.servesPlainClients,

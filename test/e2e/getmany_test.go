@@ -73,14 +73,15 @@ func TestGetManyReportsALossThroughAnyNode(t *testing.T) {
 	loser := c.tokenOf(s.Primary(), 1, 1)
 	restore()
 	c.follows("trips:1", tripRow(1, 0))
-	for _, n := range c.nodes {
-		_, err := c.function(n, "get_many", "0", loser, "trips:2", "trips:1")
+	for i, n := range slices.Concat(c.nodes, c.nodes) {
+		function := []string{"get_many", "get_snapshot"}[i/len(c.nodes)]
+		_, err := c.function(n, function, "0", loser, "trips:2", "trips:1")
 		if !isReply(err, "LOST") {
 			t.Fatalf("got %v", err)
 		}
 		_, rest, _ := strings.Cut(err.Error(), "token=")
 		next, _, _ := strings.Cut(rest, " ")
-		if reply, err := c.function(n, "get_many", "0", next, "trips:2", "trips:1"); err != nil || reply[1] != tripRow(1, 0) {
+		if reply, err := c.function(n, function, "0", next, "trips:2", "trips:1"); err != nil || reply[1] != tripRow(1, 0) {
 			t.Errorf("then got %q (%v)", reply, err)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/span"
 )
 
 // Read is what the rules need to know of a read.
@@ -17,6 +18,10 @@ type Read struct {
 	Arrived clock.Instant
 	// Lasts is how long after that an answer from memory must stay within the staleness bound. Only a watch asks for any time.
 	Lasts time.Duration
+	// Demand counts only for a Spanned read.
+	Demand span.Demand
+	// Rechecked says that the node has had a proof since it stored the key's entry. It counts only for a read with a Demand.
+	Rechecked bool
 }
 
 // Pass is all of a read's answer but the row. Token's buffer is reused.
@@ -30,6 +35,8 @@ type Pass struct {
 	FreshUntil clock.Instant
 	// Scratch, if set, spares a read with a token the borrowing of one.
 	Scratch *Scratch
+	// Span is set only for a Spanned read.
+	Span span.Span
 }
 
 // Hit reports whether the board shows that an entry answers a read, with Found or Absent, and of which shard it is.
@@ -65,6 +72,9 @@ func (b *Board) Hit(slot keyspace.Slot, meta *memory.Meta, r *Read, pass *Pass) 
 	if r.Mode == read.Bounded || len(r.Token) == 0 && meta.Upper <= own.settled.get() {
 		pass.Token = pass.Token[:0]
 	} else if !b.passSession(route.shard(), own, meta, r, pass) {
+		return 0, false
+	}
+	if r.Mode == read.Spanned && !own.span(route.shard(), meta, r, &pass.Span) {
 		return 0, false
 	}
 	pass.Status = read.Found

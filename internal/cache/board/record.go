@@ -34,11 +34,12 @@ type Record struct {
 	tables           tables
 
 	confirmed, factsAt, seen word[clock.Instant]
-	held                     word[wal.LSN]
+	held, followed           word[wal.LSN]
 	byPrimary                flag
 	badge                    word[keyspace.Badge]
 	current                  word[token.Incarnation]
 	database                 word[token.Database]
+	catalog                  word[origin.Fingerprint]
 	runCount, forkCount      count
 	runs                     [MaxRuns]run
 	forks                    [MaxForks]fork
@@ -59,6 +60,9 @@ type State struct {
 	NewRunAt, FactsAt clock.Instant
 	ByPrimary         bool
 	Badge             keyspace.Badge
+	Catalog           origin.Fingerprint
+	// Followed is the last position at which the node is sure of the shard's catalog and buckets.
+	Followed wal.LSN
 	// Mark is the one that the database now puts in its tokens.
 	Mark origin.RestoreMark
 	// Confirmed is the last instant since which the log that the node follows has been shown to be the store's.
@@ -117,6 +121,8 @@ func (r *Record) Set(s *State) {
 	r.factsAt.set(s.FactsAt)
 	r.byPrimary.set(s.ByPrimary)
 	r.badge.set(s.Badge)
+	r.followed.set(s.Followed)
+	r.catalog.set(s.Catalog)
 	r.confirmed.set(s.Confirmed)
 	r.current.set(s.Current)
 	r.held.set(s.Held)

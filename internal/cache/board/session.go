@@ -41,7 +41,7 @@ func (b *Board) passSession(id keyspace.Shard, own *Record, meta *memory.Meta, r
 			asks := own.asks(part)
 			implied, satisfied = asks <= own.settled.get(), known && own.reaches(meta, part, asks)
 		} else {
-			implied, satisfied = b.passElsewhere(own, part, r.Arrived)
+			implied, satisfied = b.passElsewhere(own, part, r)
 		}
 		if !satisfied {
 			return false
@@ -113,7 +113,7 @@ func AppendToken(dst []byte, parts []token.Part, brought []byte, changed bool) [
 }
 
 // passElsewhere reports whether a part of another shard asks nothing of the read, and whether the staleness bound implies it.
-func (b *Board) passElsewhere(own *Record, part *token.Part, arrived clock.Instant) (implied, ok bool) {
+func (b *Board) passElsewhere(own *Record, part *token.Part, r *Read) (implied, ok bool) {
 	other := b.listed(part.Shard)
 	if other == nil {
 		return false, false
@@ -123,7 +123,8 @@ func (b *Board) passElsewhere(own *Record, part *token.Part, arrived clock.Insta
 	unheardMove := part.Epoch > other.standing.epoch.get()
 	// Or the key has come from there, after a failover that this node has not heard of.
 	unheardLoss := part.Epoch < own.standing.epoch.get() && other.confirmed.get() < own.factsAt.get()
-	ok = !unheardMove && !unheardLoss && other.knows(part, arrived)
+	ok = !unheardMove && !unheardLoss && other.knows(part, r.Arrived)
+	ok = ok && (!r.Mode.IsCausal() || other.followedTo(part, own.horizon.get()))
 	// A take can come between a ticket and a write, so only a commit's epoch tells.
 	resolved := part.Kind == token.Committed
 	asks := other.asks(part)

@@ -154,6 +154,12 @@ func (s *Shard) applyChange(now clock.Instant, l *fresh.Layout, commit *origin.C
 	if r == nil || r.Shard != s.id && !flaw.On(flaw.Ownership) {
 		return // It is a move's copy or clean-up, or of a reference table that is read from another shard.
 	}
+	if change.Op != origin.Invalidate {
+		s.next.RowsAt = at
+	}
+	if s.replaced.pins != nil {
+		s.keepReplaced(now, l, change.Key, commit)
+	}
 	table := s.Facts.Table(change.Key)
 	whole := change.Op != origin.Invalidate && table != nil && s.takesRows(commit, table) && s.follows(l, change.Slot) &&
 		(at >= r.From || flaw.On(flaw.Ownership))

@@ -302,6 +302,7 @@ func (s *Shard) rewind(now clock.Instant, history wal.History, shared wal.LSN) {
 	v.Applied, v.Settled, s.shown = min(v.Applied, shared), min(v.Settled, shared), min(s.shown, shared)
 	s.durable = slices.DeleteFunc(s.durable, func(seen sighting) bool { return seen.lsn > shared })
 	s.fence.rewind(shared)
+	v.RowsAt = 0
 	s.copiedByPrimary = min(s.copiedByPrimary, shared)
 	if s.landmark.Through > shared {
 		s.landmark = origin.Landmark{}

@@ -44,8 +44,9 @@ type Shard struct {
 	copiedByPrimary wal.LSN
 
 	// slots is the set that the feed covers.
-	slots *fresh.Slots
-	fence fence
+	slots    *fresh.Slots
+	fence    fence
+	replaced replaced
 	logIdentity
 	// landmark is the feed's latest, and reach is the highest position of an entry that came from outside the feed.
 	landmark origin.Landmark

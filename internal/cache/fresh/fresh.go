@@ -57,7 +57,7 @@ func (k *Knowledge) dissent(slot keyspace.Slot, meta *memory.Meta, r *Read, id k
 	var long Pass
 	longID, ok := k.hitTheLongWay(slot, meta, r, &long)
 	same := long.Status == quick.Status && long.FreshUntil == quick.FreshUntil && bytes.Equal(long.Token, quick.Token)
-	if ok && longID == id && same {
+	if ok && longID == id && same && (r.Mode != read.Spanned || long.Span == quick.Span) {
 		return nil
 	}
 	return fmt.Errorf("the board gave %s with token %q status %d and token %q until %d; the rules say %v, status %d and token %q until %d",
@@ -128,6 +128,10 @@ type Evidence struct {
 	absent, tooLarge, list bool
 	// asked is when the origin was asked for the value, or zero if it comes from memory.
 	asked clock.Instant
+	// stored says that the value is the key's entry. If the feed has replaced it, lastsTo is just short of that commit's end.
+	// That is no record's end, so it counts only for a span.
+	stored  bool
+	lastsTo wal.LSN
 }
 
 // OwnEvidence is what is known of a row from its fill alone.
@@ -150,7 +154,7 @@ func (v *View) Evidence(key []byte, meta *memory.Meta, into *Evidence) {
 	}
 	// A hit would stall on the copy of a result that has just been written.
 	into.through, into.fresh, into.ownHorizon, into.version = through, fresh, meta.OwnHorizon, board.Version(meta)
-	into.absent, into.tooLarge, into.list = meta.Absent, meta.TooLarge, meta.List
+	into.absent, into.tooLarge, into.list, into.stored = meta.Absent, meta.TooLarge, meta.List, true
 }
 
 // Usable is how long a proof lets the node serve.
@@ -176,7 +180,10 @@ func (l *Layout) Satisfy(v *View, e *Evidence, r *Read, pass *Pass) bool {
 	if (v.Bypass || l.Bypasses(r.Key)) && !e.readFor(r) {
 		return false
 	}
-	if r.Mode == read.Bounded || len(r.Token) == 0 && r.Mode == read.Session && e.version.LSN <= v.Settled {
+	if r.Mode == read.Spanned && !l.satisfySpan(v, e, r, &pass.Span) {
+		return false
+	}
+	if r.Mode == read.Bounded || (len(r.Token) == 0 && !needsProof(r) && e.version.LSN <= v.Settled) {
 		pass.Token = pass.Token[:0]
 	} else if !l.satisfySession(v, e, r, pass) {
 		return false
@@ -216,6 +223,9 @@ func (l *Layout) passOtherThanRow(e *Evidence, r *Read, pass *Pass) {
 // readFor reports whether the origin was read after a read arrived.
 func (e *Evidence) readFor(r *Read) bool { return e.asked != 0 && e.asked >= r.Arrived }
 
+// needsProof reports whether only a proof that is newer than the read answers it, whatever its token.
+func needsProof(r *Read) bool { return r.Mode == read.Strict || r.Demand.Proved }
+
 // satisfySession holds the evidence against the read's token or its strictness, and writes the next token.
 func (l *Layout) satisfySession(v *View, e *Evidence, r *Read, pass *Pass) bool {
 	if r.Mode == read.Strict && v.Quorum && !e.certain && e.version.LSN > v.Certain {
@@ -228,7 +238,7 @@ func (l *Layout) satisfySession(v *View, e *Evidence, r *Read, pass *Pass) bool 
 	}
 	if t.settledBy(l, v, e) {
 		t.settle(l, v, max(e.through, e.version.LSN))
-	} else if r.Mode == read.Strict || t.need(l, v, e.through) != 0 {
+	} else if needsProof(r) || t.need(l, v, e.through) != 0 || t.missesMove(l, v, e.fresh) {
 		return false
 	}
 	t.remember(l, v, e.version)

@@ -103,7 +103,7 @@ func (v *View) post(record *board.Record, old *View) {
 		Usual:   allWeighed && !v.Bypass && len(v.Disputed) == 0,
 		Applied: v.Applied, Settled: v.Settled, Horizon: v.Horizon, Usable: v.Usable(),
 		Cutoff: v.cutoffPastFilters(), Ceilings: v.Ceilings, History: v.History,
-		NewRunAt: v.NewRunAt, FactsAt: v.FactsAt, ByPrimary: v.ByPrimary, Badge: v.Badge, Confirmed: v.ConfirmedAt(),
+		NewRunAt: v.NewRunAt, FactsAt: v.FactsAt, ByPrimary: v.ByPrimary, Badge: v.Badge, Catalog: v.fingerprint(), Followed: min(v.followed(), v.Applied), Confirmed: v.ConfirmedAt(),
 		Mark: g.Mark(), Current: g.Current, Held: g.Progress().Held, Seen: g.Progress().Seen, Runs: v.SurvivingRuns(),
 	})
 	v.postTickets(record, old)

@@ -57,9 +57,10 @@ func (t *session) names(part *token.Part) bool {
 	return len(part.Key) > 0 && bytes.Equal(part.Key, t.spelling())
 }
 
-// covers reports whether a part names no key, the read's, or one that may have the same rows.
+// covers reports whether a part names no key, the read's, or one that may have the same rows. Any part covers a causal read.
 func (t *session) covers(l *Layout, part *token.Part) bool {
-	return len(part.Key) == 0 || t.names(part) || l.mayShareRows(part, t.read.Key)
+	causal := t.read.Mode.IsCausal() && !flaw.On(flaw.CausalKeys)
+	return causal || len(part.Key) == 0 || t.names(part) || l.mayShareRows(part, t.read.Key)
 }
 
 // concerns reports whether a part speaks for the read's key. A writer's misspelt key might mean
@@ -128,8 +129,11 @@ func (l *Layout) knowsMovesBefore(part *token.Part, arrived clock.Instant) bool 
 
 // demand returns the position that the read waits for, which is Never if only a new proof will do.
 func (t *session) demand(l *Layout, v *View) wal.LSN {
-	if t.read.Mode == read.Strict {
+	// The value may be as stale as the bound allows.
+	if needsProof(&t.read) || t.missesMove(l, v, t.read.Arrived.Add(-v.Usable())) {
 		return wal.Never
+	} else if t.read.Mode == read.Spanned {
+		return max(t.need(l, v, 0), v.spanNeed(t.read.Demand.Position(v.SpanLog())))
 	}
 	return t.need(l, v, 0)
 }

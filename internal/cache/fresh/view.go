@@ -39,6 +39,8 @@ type View struct {
 	Filters []*Filtered
 	// Tracked entries reflect every commit up to Applied.
 	Applied wal.LSN
+	// RowsAt is the end of the last commit that the feed has brought a row or a deletion of.
+	RowsAt wal.LSN
 	// Settled was durable more than the staleness bound ago, so no token needs to name it.
 	Settled wal.LSN
 	// Certain is as in protocol.Report.

@@ -19,8 +19,8 @@ type weighing struct{ posted, needless string }
 // comes with it. So no shard is usual until the field is listed here, and every read goes the long way.
 var weighed = map[reflect.Type]weighing{
 	reflect.TypeFor[View](): {
-		"Shard Log NewRunAt FactsAt Cutoff Tables Ceilings Filters Applied Settled ByPrimary Bypass Disputed",
-		"Booted BootedAt LapsedAt Catalog Certain Scouted"},
+		"Shard Log NewRunAt FactsAt Cutoff Tables Ceilings Filters Applied Settled ByPrimary Bypass Disputed Catalog RowsAt",
+		"Booted BootedAt LapsedAt Certain Scouted"},
 	reflect.TypeFor[lineage.Log](): {"Badge History Lineage Tickets Horizon Solo", "Birthplace Quorum"},
 	reflect.TypeFor[Layout](): {
 		"Slots Shards Facts Routes references contacts seizures carriage BypassTables confinement definitions",
@@ -41,7 +41,7 @@ var weighed = map[reflect.Type]weighing{
 	reflect.TypeFor[confinement]():      {"doubts", "tables said saidBy toldAt standings"},
 	reflect.TypeFor[carriage]():         {"uncarried", "gaps"},
 	reflect.TypeFor[definitions]():      {"awaited", "configured"},
-	reflect.TypeFor[Read]():             {"Key Token Mode Arrived Lasts", ""},
+	reflect.TypeFor[Read]():             {"Key Token Mode Arrived Lasts Demand Rechecked", ""},
 	reflect.TypeFor[memory.Meta]():      {"Lower Upper OwnHorizon Timeline Generation Bucket Absent TooLarge List", "Sole"},
 	reflect.TypeFor[token.Part]():       {"Kind Shard Badge Epoch Position Incarnation Exact Backing unread Database ID First End Key", ""},
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // shapes has the hash of each Format's memory.
-var shapes = map[int]string{2: "d6d3de1d06ffcbfd"}
+var shapes = map[int]string{2: "a4271b4ee6ce7390"}
 
 func describe(to io.Writer, t reflect.Type) {
 	switch t.Kind() {

@@ -174,6 +174,8 @@ func (d *Dispatcher) deliverAll(out *endings) {
 func (d *Dispatcher) deliver(e *ending) {
 	c := e.call
 	switch {
+	case e.answered && c.Mode == read.Spanned:
+		c.receiver.(*round).note(int(c.index), e.token)
 	case !e.answered || c.Session == nil:
 	case e.err != nil:
 		c.Session.Forget(c.token, e.token)

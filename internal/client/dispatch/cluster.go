@@ -9,6 +9,7 @@ import (
 	"github.com/freshet/freshet/internal/edge/wire"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/read"
 )
 
 // rememberNodes keeps the clock of a node that was removed while it was frozen, and may yet wake.
@@ -24,6 +25,8 @@ type node struct {
 	wantsBulk bool
 	// view is the one that the node sent last.
 	view *view
+	// lastMode came with that.
+	lastMode read.Mode
 	// taste is its place in this client's own random order.
 	taste    uint64
 	distance distance
@@ -65,6 +68,7 @@ func (d *Dispatcher) node(id placement.NodeID) *node {
 
 // adopt takes note of a node's topology.
 func (d *Dispatcher) adopt(from *node, topology wire.Topology) {
+	from.lastMode = topology.LastMode
 	members := topology.Nodes
 	slices.SortFunc(members, func(a, b placement.Node) int { return cmp.Compare(a.ID, b.ID) })
 	known := slices.IndexFunc(d.views, func(v *view) bool {

@@ -27,6 +27,7 @@ import (
 	"github.com/freshet/freshet/internal/client/bell"
 	"github.com/freshet/freshet/internal/client/link"
 	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/striped"
 )
 
 // The ways in which a read fails, besides its context's. Package freshet explains each.
@@ -71,6 +72,7 @@ func (o Options) withDefaults() Options {
 // Stats are explained by package freshet.
 type Stats struct {
 	Reads, Failed, Waited, Hedges, Retries, Shared, Writes uint64
+	Snapshots, Reread                                      uint64
 	Nodes, Avoided                                         int
 }
 
@@ -96,6 +98,9 @@ func readClock() instant { return time.Since(processStart) }
 type Dispatcher struct {
 	// rejected counts the reads that failed before they could be counted under the lock.
 	rejected atomic.Uint64
+	// snapshots and reread are as in Stats.
+	snapshots striped.Counter
+	reread    atomic.Uint64
 
 	options Options
 	inbox   inbox
@@ -230,6 +235,7 @@ func (d *Dispatcher) Stats() Stats {
 	defer d.mu.Unlock()
 	stats, rejected := d.stats, d.rejected.Load()
 	stats.Reads, stats.Failed = stats.Reads+rejected, stats.Failed+rejected
+	stats.Snapshots, stats.Reread = d.snapshots.Load(), d.reread.Load()
 	for _, n := range d.nodes {
 		if n.main != nil {
 			stats.Nodes++

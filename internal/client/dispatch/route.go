@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/edge/wire"
+	"github.com/freshet/freshet/internal/model/read"
 )
 
 const (
@@ -38,6 +39,8 @@ func (d *Dispatcher) admit(r *query, out *endings) {
 		d.end(out, ending{call: c, err: ErrOverloaded})
 	case d.now >= c.deadline:
 		d.end(out, ending{call: c, err: d.timeoutError(c)})
+	case c.Mode >= read.Causal && d.onlyOldNodesHold(c):
+		d.end(out, ending{call: c, err: errOldNodes})
 	case d.leaders.join(c):
 		d.stats.Shared++
 	default:
@@ -100,7 +103,7 @@ func (d *Dispatcher) chooseAmong(v *view, c *call, worst health, big bool) (best
 			n = holders[(i+int(c.slot))%divided]
 		}
 		h := d.health(n)
-		if h > bestHealth || c.tried(n) {
+		if h > bestHealth || c.tried(n) || !n.serves(c.Mode) {
 			continue
 		}
 		conn := n.main

@@ -98,10 +98,15 @@ func (d *Dispatcher) submit(ctx context.Context, request Request, receiver Recei
 	var r query
 	r.Request, r.receiver, r.ctx, r.blocks, r.lot = request, receiver, ctx, blocks, read.DrawLot(len(keys))
 	d.begin(&r)
-	if ended := ctx.Err(); ended != nil || len(keys) == 0 || slices.ContainsFunc(keys, tooLong) {
-		d.sift(&r, keys, ended)
+	d.start(&r, keys)
+}
+
+// start starts a read like r of each key, with indexes from r's on, or ends it if it cannot be made.
+func (d *Dispatcher) start(r *query, keys []string) {
+	if ended := r.ctx.Err(); ended != nil || len(keys) == 0 || slices.ContainsFunc(keys, tooLong) {
+		d.sift(r, keys, ended)
 	} else {
-		d.enqueue(&r, keys)
+		d.enqueue(r, keys)
 	}
 }
 
@@ -134,8 +139,9 @@ func (r *query) heed(deadline, now time.Time) {
 
 // sift ends the reads that cannot be made, and starts the others.
 func (d *Dispatcher) sift(r *query, keys []string, ended error) {
+	first := r.index
 	for index, key := range keys {
-		switch r.index, r.key = int32(index), key; {
+		switch r.index, r.key = first+int32(index), key; {
 		case tooLong(key):
 			r.key = key[:32] + "..."
 			d.reject(r, fmt.Errorf("%w: a key may have at most %d bytes", ErrInvalid, keyspace.MaxKeyBytes))

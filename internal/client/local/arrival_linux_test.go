@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
@@ -18,11 +19,11 @@ func TestATokenThatExpiresDuringAMultiGetLetsNoOldRowPass(t *testing.T) {
 	batch := r.Begin()
 	defer batch.End()
 	batch.Expect([]string{"t:other", hotKey})
-	batch.Read("t:other", session, new([]byte))
+	batch.Read("t:other", read.Session, session, new([]byte))
 	// The caller pauses. Meanwhile the write gets so old that another read of the session drops its token.
 	eventually(t, "the node's proof ran out", func() bool { return !answers(r, hotKey) })
 	session.Advance(session.Begin(), nil)
-	if _, ok := batch.Read(hotKey, session, new([]byte)); ok {
+	if _, ok := batch.Read(hotKey, read.Session, session, new([]byte)); ok {
 		t.Error("the session read a row from before its write")
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/column"
+	"github.com/freshet/freshet/internal/model/read"
 )
 
 var benchRows = flag.Int("rows", 3_000_000, "how many rows BenchmarkHit reads among")
@@ -67,14 +68,14 @@ func BenchmarkHit(b *testing.B) {
 		return entries.Find(readOnly(key), &g) && copy(buffer, g.Row) > 0 && !time.Now().IsZero()
 	})
 	borrowed := func(key string, buffer []byte) bool {
-		_, ok := r.Read(key, nil, &buffer)
+		_, ok := r.Read(key, read.Bounded, nil, &buffer)
 		return ok
 	}
 	run("borrowed", drawn, borrowed)
 	run("borrowed, one key", 1, borrowed)
 	session := tokenAt(1)
 	run("borrowed, in a session with a token", drawn, func(key string, buffer []byte) bool {
-		_, ok := r.Read(key, session, &buffer)
+		_, ok := r.Read(key, read.Session, session, &buffer)
 		return ok
 	})
 	b.Run("borrowed, 16 at a time", func(b *testing.B) {
@@ -87,7 +88,7 @@ func BenchmarkHit(b *testing.B) {
 			batch := r.Begin()
 			batch.Expect(group[:])
 			for _, key := range group {
-				if _, ok := batch.Read(key, nil, &buffer); !ok {
+				if _, ok := batch.Read(key, read.Bounded, nil, &buffer); !ok {
 					missed++
 				}
 			}
@@ -98,7 +99,7 @@ func BenchmarkHit(b *testing.B) {
 		}
 	})
 	run("kept", drawn, func(key string, _ []byte) bool {
-		_, ok := r.Read(key, nil, new([]byte))
+		_, ok := r.Read(key, read.Bounded, nil, new([]byte))
 		return ok
 	})
 }

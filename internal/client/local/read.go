@@ -9,6 +9,7 @@ import (
 	"github.com/freshet/freshet/internal/cache/mapping"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/span"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wake"
 )
@@ -47,6 +48,18 @@ func (r *Reader) Begin() *Batch {
 	return b
 }
 
+// Offer calls read for each key in turn, with a batch that expects it.
+func (r *Reader) Offer(keys []string, read func(b *Batch, index int)) {
+	b := r.Begin()
+	defer b.End()
+	for i, expected := 0, 0; i < len(keys); i++ {
+		if i == expected {
+			expected += b.Expect(keys[i:])
+		}
+		read(b, i)
+	}
+}
+
 // End gives the batch up.
 func (b *Batch) End() {
 	if b.hits > 0 {
@@ -82,9 +95,9 @@ func (b *Batch) noteArrival(sessionToken string) {
 	b.read.Token = readOnly(sessionToken)
 }
 
-// Read makes a bounded read, or a session's if there is one, and reports whether it could.
+// Read makes a read, which is bounded unless it has a session, and reports whether it could.
 // The row is nil if there is none. Otherwise it is a copy in buffer, which grows as needed.
-func (r *Reader) Read(key string, session *token.Session, buffer *[]byte) (row []byte, ok bool) {
+func (r *Reader) Read(key string, mode read.Mode, session *token.Session, buffer *[]byte) (row []byte, ok bool) {
 	at := r.attached.Load()
 	if at == nil {
 		return nil, false
@@ -92,30 +105,47 @@ func (r *Reader) Read(key string, session *token.Session, buffer *[]byte) (row [
 	b := r.Begin()
 	b.at = at
 	at.entries.Aim(readOnly(key), &b.glimpse)
-	row, ok = b.Read(key, session, buffer)
+	row, ok = b.Read(key, mode, session, buffer)
 	b.End()
 	return row, ok
 }
 
 // Read is Reader.Read for the next key that the batch expects.
-func (b *Batch) Read(key string, session *token.Session, buffer *[]byte) (row []byte, ok bool) {
+func (b *Batch) Read(key string, mode read.Mode, session *token.Session, buffer *[]byte) (row []byte, ok bool) {
+	var sent token.Sent
+	if session != nil {
+		sent = session.Begin()
+	}
+	row, ok = b.prove(key, mode, sent.Text, buffer)
+	if ok = ok && (session == nil || session.Advance(sent, b.pass.Token)); ok {
+		b.countHit(key)
+	}
+	return row, ok
+}
+
+// ReadSpan is Read for a snapshot's first round. It returns the session's next token, and a row that the caller may keep.
+func (b *Batch) ReadSpan(key, sessionToken string, into *span.Span) (row []byte, next string, ok bool) {
+	if row, ok = b.prove(key, read.Spanned, sessionToken, new([]byte)); !ok {
+		return nil, "", false
+	}
+	b.countHit(key)
+	if *into, next = b.pass.Span, sessionToken; string(b.pass.Token) != next {
+		next = string(b.pass.Token)
+	}
+	return row, next, true
+}
+
+// prove reports whether the node's memory answers a read, and leaves the rest of the answer in the batch's pass.
+func (b *Batch) prove(key string, mode read.Mode, sessionToken string, buffer *[]byte) (row []byte, ok bool) {
 	if b.at == nil {
 		return nil, false
 	}
-	var sent token.Sent
-	b.read.Mode = read.Bounded
-	if session != nil {
-		b.read.Mode, sent = read.Session, session.Begin()
-	}
-	b.read.Key = readOnly(key)
-	b.noteArrival(sent.Text)
+	b.read.Key, b.read.Mode = readOnly(key), mode
+	b.noteArrival(sessionToken)
 	row, ok = b.at.try(b, key, buffer)
 	if !b.at.current() {
 		ok = false
 		wake.Up(b.reader.outdated)
-	}
-	if ok = ok && (session == nil || session.Advance(sent, b.pass.Token)); ok {
-		b.countHit(key)
 	}
 	return row, ok
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/column"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
@@ -45,16 +46,16 @@ func versionOf(row []byte) wal.LSN { return wal.LSN(binary.LittleEndian.Uint64(r
 
 // source is a Reader or a Batch.
 type source interface {
-	Read(key string, session *token.Session, buffer *[]byte) ([]byte, bool)
+	Read(key string, mode read.Mode, session *token.Session, buffer *[]byte) ([]byte, bool)
 }
 
 // checked reads a key, and fails the test unless the row is whole.
 func checked(t *testing.T, r source, key string, atLeast wal.LSN) (version wal.LSN, ok bool) {
-	session := tokenAt(atLeast)
+	mode, session := read.Session, tokenAt(atLeast)
 	if atLeast == 0 {
-		session = nil
+		mode, session = read.Bounded, nil
 	}
-	row, ok := r.Read(key, session, new([]byte))
+	row, ok := r.Read(key, mode, session, new([]byte))
 	if !ok {
 		return 0, false
 	}
@@ -129,7 +130,7 @@ func inProcess(t testing.TB, limit int64) (*node, *Reader) {
 }
 
 func answers(r *Reader, key string) bool {
-	_, ok := r.Read(key, nil, new([]byte))
+	_, ok := r.Read(key, read.Bounded, nil, new([]byte))
 	return ok
 }
 
@@ -137,7 +138,7 @@ func TestAnOldRowDoesNotPassForThePositionThatReplacedIt(t *testing.T) {
 	n, r := inProcess(t, 1<<20)
 	// The node commits while the reader copies.
 	r = startFor(t, r.options, &client{cluster, sync.OnceFunc(func() { n.commit(hotKey) })})
-	row, ok := r.Read(hotKey, tokenAt(1), new([]byte))
+	row, ok := r.Read(hotKey, read.Session, tokenAt(1), new([]byte))
 	if !ok || !bytes.Equal(row, rowOf(hotKey, 2)) {
 		t.Errorf("got %d bytes, %v; want the second version, whole", len(row), ok)
 	}
@@ -288,7 +289,7 @@ func TestARowNeverHasTheTypesFromBeforeAMigration(t *testing.T) {
 	})
 	eventually(t, "a hit", func() bool {
 		n.commit(hotKey)
-		row, ok := r.Read(hotKey, nil, new([]byte))
+		row, ok := r.Read(hotKey, read.Bounded, nil, new([]byte))
 		if key, types := dispatch.Label(row); ok && (key != hotKey || !types.Equal(after)) {
 			t.Errorf("the row is labelled %q, %+v", key, types)
 		}
@@ -408,7 +409,7 @@ func FuzzDamagedMapping(f *testing.F) {
 		batch.Expect(keys)
 		for i, key := range keys {
 			for _, from := range []source{r, batch} {
-				if row, _ := from.Read(key, tokenAt(wal.LSN(2*i+1)), new([]byte)); len(row) > int(geometry.Limit) {
+				if row, _ := from.Read(key, read.Session, tokenAt(wal.LSN(2*i+1)), new([]byte)); len(row) > int(geometry.Limit) {
 					t.Fatalf("a row of %d bytes", len(row))
 				}
 			}

@@ -92,7 +92,7 @@ func AppendGet(dst []byte, get *Get) []byte {
 // ParseGet reads a get. It leaves the key and token for the cache to judge.
 func ParseGet(body []byte, get *Get) error {
 	key, token, ok := split(body)
-	if !ok || read.Mode(body[idBytes]&^(hasLot|hasBehalf)) > read.Join {
+	if !ok || read.Mode(body[idBytes]&^(hasLot|hasBehalf)) > read.LastMode {
 		return malformed("get")
 	}
 	id, code, wait := readFixed(body)

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/model/scan"
 )
 
@@ -21,6 +22,8 @@ type Topology struct {
 	Cluster placement.Cluster
 	// Copies is the number in force. An older node sends none, nor seats and zones.
 	Copies placement.Copies
+	// LastMode is the highest that the sender knows. An older node sends none, and knows none from read.Causal on.
+	LastMode read.Mode
 }
 
 // Map places the slots as the sender does.
@@ -48,6 +51,7 @@ func AppendTopology(dst []byte, topology Topology) []byte {
 		number(int(node.Seat))
 		text(string(node.Zone))
 	}
+	number(int(topology.LastMode))
 	return append(appendHeader(dst, KindTopology, len(body)), body...)
 }
 
@@ -75,6 +79,9 @@ func ParseTopology(body []byte) (Topology, error) {
 			topology.Nodes[i].Seat = uint16(f.Varint(math.MaxUint16))
 			topology.Nodes[i].Zone = placement.Zone(text())
 		}
+	}
+	if len(f.Rest) > 0 {
+		topology.LastMode = read.Mode(f.Varint(math.MaxUint8))
 	}
 	if f.Short {
 		return topology, malformed("topology")

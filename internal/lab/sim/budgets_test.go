@@ -54,6 +54,9 @@ var budgets = map[string]check.Alarms{
 	"TestLosses/two_promotions_pick_one_timeline_number":                                               {check.Restore: 13},                                                          // 4
 	"TestOneSynchronousReplicaAmidOtherFaults":                                                         {check.Unwatched: 81, check.Twins: 135, check.Failover: 215},                 // 0, 0, 0
 	"TestOverloadAmongRandomFaults":                                                                    {check.Unwatched: 81, check.Twins: 135, check.Failover: 215},                 // 0, 0, 31
+	"TestHistoriesOfSnapshots/one_node_has_yet_to_hear_of_a_failover_that_loses_commits":               {check.Failover: 26},                                                         // 0, 0, 7
+	"TestSnapshotsAmongRandomFaults":                                                                   {check.Unwatched: 92, check.Twins: 71, check.Failover: 373},                  // 33, 17, 172
+	"TestSnapshotsOfListsAmongRandomFaults":                                                            {check.Unwatched: 23, check.Twins: 37, check.Failover: 52},                   // 0, 0, 2
 	"TestRandomFaults":                                                                                 {check.Unwatched: 344, check.Twins: 601, check.Failover: 1192},               // 133, 259, 751
 	"TestRandomFaultsAfterAnUnevenCrash":                                                               {check.Unwatched: 81, check.Twins: 135, check.Failover: 215},                 // 9, 28, 3
 	"TestRandomFaultsAmidCleanStops":                                                                   {check.Unwatched: 398, check.Twins: 135, check.Failover: 419},                // 170, 0, 212

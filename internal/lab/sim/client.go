@@ -11,6 +11,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/span"
 	"github.com/freshet/freshet/internal/model/token"
 )
 
@@ -62,6 +63,8 @@ func (c *client) act() {
 	switch {
 	case w.Chance(w.setup.Writes):
 		c.write(s, c.last)
+	case w.setup.Snapshots > 0 && w.Chance(2*w.setup.Snapshots):
+		c.readTogether(s)
 	case sometimes() && w.Chance(0.2):
 		c.adopt(virtual.Pick(w.Loop, w.clients...))
 		s.end()
@@ -182,7 +185,7 @@ func (c *client) read(s step, mode cache.Mode, keys ...*pgmodel.Key) {
 	w, missing := c.world, len(keys)
 	var sent token.Sent
 	var session *check.Session
-	if mode == cache.Session || mode == cache.Strict && w.Chance(0.5) {
+	if mode != cache.Bounded && (mode != cache.Strict || w.Chance(0.5)) {
 		sent, session = c.tokens.Begin(), &c.session
 	}
 	for _, key := range keys {
@@ -192,22 +195,28 @@ func (c *client) read(s step, mode cache.Mode, keys ...*pgmodel.Key) {
 			if c.reading--; !s.wanted() {
 				q.Abandoned = true
 			}
-			w.judge(q, answer)
-			switch {
-			case q.Session == nil, q.Abandoned:
-			case answer.Status == cache.Found || answer.Status == cache.Absent:
-				c.tokens.Advance(sent, answer.Token)
-				c.session.Answered(w.Now())
-			case answer.Status == cache.Lost:
-				c.alarms++
-				c.tokens.Forget(sent, answer.Token)
-				c.session.Answered(w.Now())
-			}
+			c.take(sent, q, answer)
 			if missing--; missing == 0 {
 				s.end()
 			}
 		}
 		w.ask(w.pickNode(key), q)
+	}
+}
+
+// take has an answer judged, and gives its token to the session.
+func (c *client) take(sent token.Sent, q *request, answer cache.Answer) {
+	w := c.world
+	w.judge(q, answer)
+	switch {
+	case q.Session == nil, q.Abandoned:
+	case answer.Status == cache.Found || answer.Status == cache.Absent:
+		c.tokens.Advance(sent, answer.Token)
+		c.session.Answered(w.Now())
+	case answer.Status == cache.Lost:
+		c.alarms++
+		c.tokens.Forget(sent, answer.Token)
+		c.session.Answered(w.Now())
 	}
 }
 
@@ -232,6 +241,7 @@ type request struct {
 	check.Read
 	mode    cache.Mode
 	token   []byte
+	demand  span.Demand
 	unlucky bool
 	// wait, if set, is its deadline, which is otherwise drawn.
 	wait time.Duration
@@ -246,7 +256,7 @@ func (w *World) ask(n *node, q *request) {
 	if q.unlucky {
 		w.unlucky[q.Key.Name] = w.Now()
 	}
-	q.Began, q.Strict = w.Now(), q.mode == cache.Strict
+	q.Began, q.Strict, q.Causal = w.Now(), q.mode == cache.Strict, q.mode.IsCausal()
 	p := n.process
 	if p == nil {
 		w.After(w.hop(), func() { q.answered(cache.Answer{Status: cache.Refused, Reason: "the node is down"}) })
@@ -256,7 +266,7 @@ func (w *World) ask(n *node, q *request) {
 	p.after(w.hop(), func() {
 		p.unanswered++
 		w.unanswered++
-		read := &cache.Read{Key: []byte(q.Key.Name), Token: slices.Clone(q.token), Mode: q.mode, Arrived: p.now()}
+		read := &cache.Read{Key: []byte(q.Key.Name), Token: slices.Clone(q.token), Mode: q.mode, Demand: q.demand, Arrived: p.now()}
 		if w.floods > 0 {
 			w.crowd(read)
 		}

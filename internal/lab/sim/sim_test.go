@@ -95,6 +95,7 @@ func (r *Result) add(other Result) {
 	r.Writes, r.Faults, r.UsualHits = r.Writes+other.Writes, r.Faults+other.Faults, r.UsualHits+other.UsualHits
 	r.LookupHits, r.TooLong = r.LookupHits+other.LookupHits, r.TooLong+other.TooLong
 	r.Loaded += other.Loaded
+	r.Snapshots.add(other.Snapshots)
 	r.Ticketed, r.TicketHits = r.Ticketed+other.Ticketed, r.TicketHits+other.TicketHits
 	r.Needless.Add(other.Needless)
 	r.Events, r.Elapsed = r.Events+other.Events, r.Elapsed+other.Elapsed

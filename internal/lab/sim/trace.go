@@ -9,6 +9,7 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/list"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -99,6 +100,6 @@ func describeAnswer(q *request, a cache.Answer) string {
 		from = string(q.process.node.id)
 	}
 	return fmt.Sprintf("%s read of %s from %s, begun %.6f with %q: %s %s hit=%t %q %s",
-		[...]string{"plain", "session", "strict"}[q.mode], q.Key.Name, from, q.Began.Seconds(), q.token,
+		[...]string{"plain", "session", "strict", read.Causal: "causal", read.Spanned: "spanned"}[q.mode], q.Key.Name, from, q.Began.Seconds(), q.token,
 		[...]string{"found", "absent", "refused", "elsewhere", "invalid", "lost"}[a.Status], describeRow(a.Row), q.hit, a.Token, a.Reason)
 }

@@ -50,6 +50,8 @@ type Setup struct {
 	Writes, Strict float64
 	// Concurrent is the share of steps that a client does not wait for. About as many are multi-gets.
 	Concurrent float64
+	// Snapshots is the share of the reading steps that are snapshots. As many again are causal reads.
+	Snapshots float64
 	// WholeShards gives every write a token for its whole shard, which otherwise one in five gets.
 	WholeShards bool
 	// Unnamed gives writers tokens that name no incarnation.
@@ -110,6 +112,7 @@ type Counts struct {
 	Loaded int
 	// Ticketed is among Writes. TicketHits counts the hits of reads that brought a ticket.
 	Ticketed, TicketHits int
+	Snapshots            SnapshotCounts
 }
 
 // World is one cluster, its store and its clients.

@@ -15,7 +15,18 @@ const (
 	ShardOf
 	// Join reads no row and needs no key. The answer's token is a short one that covers the get's.
 	Join
+	// Causal reads are session reads that reflect all that the token names of their shard, whichever keys it names.
+	Causal
+	// Snapshot reads several keys, each shard's at one position. The node makes the Spanned reads.
+	Snapshot
+	// Spanned reads are causal reads whose answers say where they are true: see package span.
+	Spanned
+	// LastMode is the highest.
+	LastMode = Spanned
 )
+
+// IsCausal reports whether every part of a shard binds the mode's reads of it.
+func (m Mode) IsCausal() bool { return m == Causal || m == Spanned }
 
 // Status is how a read ended.
 type Status uint8

@@ -29,6 +29,8 @@ const (
 	OriginLimit      Promise = "origin limit"
 	Harmless         Promise = "no harm to the store"
 	StrictReads      Promise = "strict reads"
+	Snapshots        Promise = "snapshots"
+	CausalReads      Promise = "causal reads"
 	// Answers is that each read is answered once, with a value that was durably the key's.
 	Answers Promise = "real answers"
 	// Interlock is that a server acknowledges only the writes that the tier is watching.
@@ -123,6 +125,7 @@ type Read struct {
 	Key    *pgmodel.Key
 	Began  virtual.Time
 	Strict bool
+	Causal bool
 	// Session is nil for a read without a token.
 	Session *Session
 	// Abandoned says that the session has given up on the read, so the answer neither binds it nor tells it anything.
@@ -205,6 +208,11 @@ func (c *Checker) objection(read Read, v *pgmodel.Version) (Promise, func() stri
 	}
 	if owed := c.missed(read, v); owed != nil {
 		return ReadYourWrites, func() string { return "though its session had " + describe(owed) }
+	}
+	if seen, owed := c.missedCause(read, v); owed != nil {
+		return CausalReads, func() string {
+			return "though its session had " + describe(seen) + " of " + seen.Key.Name + ", which came with or after " + describe(owed)
+		}
 	}
 	if !read.Strict {
 		return "", nil
