@@ -44,6 +44,9 @@ func (c *Cache) ScanSaved(savings []*follow.Saving, at memory.Cursor, visit func
 	})
 }
 
+// Parts is as memory.Parts.
+func (c *Cache) Parts() int { return c.memory.Parts() }
+
 // SaveHolds is as follow.Shard.Holds.
 func (c *Cache) SaveHolds(id keyspace.Shard, saving *follow.Saving) (holds bool) {
 	c.withShard(id, func(s *shard) { holds = s.feed.Holds(saving) })
@@ -64,7 +67,7 @@ func (c *Cache) TakeSaved(now clock.Instant, id keyspace.Shard, rows []follow.Sa
 		for i := range group {
 			keys[i] = group[i].Key
 		}
-		c.memory.Prefetch(keys[:len(group)])
+		c.memory.PrefetchMissing(keys[:len(group)])
 		taken, abandoned = false, "the shard has left the configuration"
 		c.withShard(id, func(s *shard) { taken, abandoned = s.keepers.TakeSaved(now, group, tally) })
 		if taken {

@@ -19,6 +19,14 @@ func mergePages(memory []byte) {
 	}
 }
 
+// populate has the system provide pages now, and changes no contents. If the memory starts on the boundary of a huge page, they may be huge.
+func populate(memory []byte, mayBeHuge bool) {
+	if whole := memory[:len(memory)&^(hugePageBytes-1)]; mayBeHuge && len(whole) > 0 {
+		_ = unix.Madvise(whole, unix.MADV_HUGEPAGE)
+	}
+	_ = unix.Madvise(memory, unix.MADV_POPULATE_WRITE) // Before Linux 5.14 the pages come at their first use.
+}
+
 // hugePagesAllowed reads the system's setting, which MADV_COLLAPSE would override.
 var hugePagesAllowed = sync.OnceValue(func() bool {
 	setting, err := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")

@@ -4,3 +4,5 @@ package memory
 
 func keepPagesSmall([]byte) {}
 func mergePages([]byte)     {}
+
+func populate([]byte, bool) {}

@@ -17,6 +17,9 @@ import (
 	"bytes"
 	"hash/maphash"
 	"math"
+	"runtime"
+	"slices"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -250,9 +253,16 @@ func (s *Memory) Stats() Stats {
 
 // Close gives the memory back. From then on the store is empty and ignores writes.
 func (s *Memory) Close() {
-	for _, p := range s.partitions {
-		p.close()
+	// To free gigabytes takes one processor most of a second, for which a restart would wait.
+	var closing sync.WaitGroup
+	for some := range slices.Chunk(s.partitions, len(s.partitions)/runtime.GOMAXPROCS(0)+1) {
+		closing.Go(func() {
+			for _, p := range some {
+				p.close()
+			}
+		})
 	}
+	closing.Wait()
 }
 
 // locate picks the partition from the hash's middle bits, which the index does not use.

@@ -6,6 +6,9 @@ package memory
 // hashes, where an entry stays put however its record and cell move.
 type Cursor uint64
 
+// StartOf returns the Cursor at which a part begins. It is also where the part before ends.
+func StartOf(part int) Cursor { return Cursor(part) << 32 }
+
 // scanSlots is the size of one piece of a scan. At most two thirds of the slots are in use.
 const scanSlots = 256
 

@@ -4,6 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/freshet/freshet/internal/cache"
@@ -33,11 +36,11 @@ type Save struct {
 	Files []File
 
 	cache *cache.Cache
-	// savings has nil for a shard that has failed.
+	// savings has nil for a shard that has no file.
 	savings    []*follow.Saving
-	cursor     memory.Cursor
 	blockBytes int
-	scratch    []byte
+	// taken counts the parts of the memory that scanners have begun.
+	taken atomic.Int64
 }
 
 // File is what a Save has done for one shard.
@@ -48,8 +51,9 @@ type File struct {
 	// Err says why the file must not replace the earlier one.
 	Err error
 
-	blocks  *blockWriter
-	pending codec.Encoder
+	// mu guards the file while scanners run.
+	mu     sync.Mutex
+	blocks *blockWriter
 }
 
 // BeginSave takes each shard's place.
@@ -65,6 +69,9 @@ func BeginSave(c *cache.Cache) *Save {
 	return s
 }
 
+// LacksPlace reports whether some shard cannot be saved just now.
+func (s *Save) LacksPlace() bool { return slices.Contains(s.savings, nil) }
+
 // Create begins the file of each shard that has a place.
 func (s *Save) Create(owner Owner, written, expires time.Time, create func(keyspace.Shard) (io.Writer, error)) {
 	for i, saving := range s.savings {
@@ -74,11 +81,13 @@ func (s *Save) Create(owner Owner, written, expires time.Time, create func(keysp
 		h := header{Cluster: owner.Cluster, Release: owner.Release, Rows: string(rowCodec.Schema), Shard: keyspace.Shard(i),
 			Written: written, Expires: expires, Saved: saving.Saved}
 		s.Files[i].Drops = saving.Drops
-		s.note(i, s.begin(&s.Files[i], &h, owner.Secrets[0], create))
+		if s.Files[i].Err = s.Files[i].begin(&h, owner.Secrets[0], create); s.Files[i].Err != nil {
+			s.savings[i] = nil
+		}
 	}
 }
 
-func (s *Save) begin(f *File, h *header, secret string, create func(keyspace.Shard) (io.Writer, error)) error {
+func (f *File) begin(h *header, secret string, create func(keyspace.Shard) (io.Writer, error)) error {
 	block, err := json.Marshal(h)
 	if err != nil {
 		return err
@@ -90,53 +99,95 @@ func (s *Save) begin(f *File, h *header, secret string, create func(keyspace.Sha
 	if f.blocks, err = newBlockWriter(to, secret); err != nil {
 		return err
 	}
-	return f.blocks.write(block, &s.scratch)
+	return f.blocks.write(block, new([]byte))
 }
 
-func (s *Save) note(shard int, err error) {
-	if err != nil {
-		s.savings[shard], s.Files[shard] = nil, File{Err: err}
+// write adds a block, unless the file has failed. It reports whether the file is still good.
+func (f *File) write(block []byte, rows int64, scratch *[]byte) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.Err == nil {
+		f.Err = f.blocks.write(block, scratch)
+		f.Rows, f.Bytes = f.Rows+rows, f.blocks.written
 	}
+	return f.Err == nil
+}
+
+// Scanner does a Save's work, one part of the memory after another. Several may share it, each on a goroutine of its own.
+type Scanner struct {
+	save *Save
+	// savings has nil for a shard that has failed.
+	savings []*follow.Saving
+	// The part in hand is left to scan from cursor to end.
+	cursor, end memory.Cursor
+	pending     []pendingBlock
+	scratch     []byte
+}
+
+type pendingBlock struct {
+	codec.Encoder
+	rows int64
+}
+
+// Scanner must follow Create.
+func (s *Save) Scanner() *Scanner {
+	return &Scanner{save: s, savings: slices.Clone(s.savings), pending: make([]pendingBlock, len(s.savings))}
 }
 
 // Step does a little of the work, and returns how many bytes it wrote.
-func (s *Save) Step() (written int64, done bool) {
+func (sc *Scanner) Step() (written int64, done bool) {
 	for piece := 0; piece < stepPieces && !done; piece++ {
-		s.cursor, done = s.cache.ScanSaved(s.savings, s.cursor, func(shard keyspace.Shard, row *follow.SavedRow) {
-			f := &s.Files[shard]
-			rowCodec.Encode(&f.pending, row)
-			f.Rows++
-		})
+		done = !sc.scanPiece()
 	}
 	anyLeft := false
-	for i, saving := range s.savings {
+	for i, saving := range sc.savings {
 		if saving == nil {
 			continue
 		}
-		f := &s.Files[i]
-		if size := len(f.pending.Buf); size >= s.blockBytes || (done && size > 0) {
-			written += int64(size)
-			s.note(i, s.flush(f))
+		block := &sc.pending[i]
+		if size := len(block.Buf); size >= sc.save.blockBytes || (done && size > 0) {
+			if written += int64(size); !sc.save.Files[i].write(block.Buf, block.rows, &sc.scratch) {
+				sc.savings[i] = nil
+			}
+			block.Buf, block.rows = block.Buf[:0], 0
 		}
-		if done && f.Err == nil {
-			s.note(i, s.end(keyspace.Shard(i), f))
-		}
-		anyLeft = anyLeft || f.Err == nil
+		anyLeft = anyLeft || sc.savings[i] != nil
 	}
 	return written, done || !anyLeft
 }
 
-func (s *Save) flush(f *File) error {
-	err := f.blocks.write(f.pending.Buf, &s.scratch)
-	f.pending.Buf, f.Bytes = f.pending.Buf[:0], f.blocks.written
-	return err
+// scanPiece reports whether there is more to scan.
+func (sc *Scanner) scanPiece() bool {
+	if sc.cursor >= sc.end && !sc.takePart() {
+		return false
+	}
+	sc.cursor, _ = sc.save.cache.ScanSaved(sc.savings, sc.cursor, func(shard keyspace.Shard, row *follow.SavedRow) {
+		rowCodec.Encode(&sc.pending[shard].Encoder, row)
+		sc.pending[shard].rows++
+	})
+	return sc.cursor < sc.end || sc.takePart()
 }
 
-func (s *Save) end(shard keyspace.Shard, f *File) error {
-	if !s.cache.SaveHolds(shard, s.savings[shard]) {
-		return NoPlace("the shard lost entries during the save")
+func (sc *Scanner) takePart() bool {
+	part := int(sc.save.taken.Add(1) - 1)
+	if part >= sc.save.cache.Parts() {
+		return false
 	}
-	return s.flush(f)
+	sc.cursor, sc.end = memory.StartOf(part), memory.StartOf(part+1)
+	return true
+}
+
+// End completes the files, once every Scanner is done.
+func (s *Save) End() {
+	for i, saving := range s.savings {
+		switch f := &s.Files[i]; {
+		case f.Err != nil:
+		case s.cache.SaveHolds(keyspace.Shard(i), saving):
+			f.write(nil, 0, new([]byte))
+		default:
+			f.Err = NoPlace("the shard lost entries during the save")
+		}
+	}
 }
 
 // IsNoPlace reports whether a file's error is the shard's, and not the disk's.

@@ -87,10 +87,12 @@ func (p *process) beginSave(owner saved.Owner) (finish func()) {
 	files := make([]bytes.Buffer, len(save.Files))
 	save.Create(owner, time.Time{}, time.Time{}, func(shard keyspace.Shard) (io.Writer, error) { return &files[shard], nil })
 	return func() {
-		for done := false; !done; {
-			_, done = save.Step()
+		for scanner, done := save.Scanner(), false; !done; {
+			_, done = scanner.Step()
 		}
-		for shard, file := range save.Files {
+		save.End()
+		for shard := range save.Files {
+			file := &save.Files[shard]
 			w.logf("%s saves %d rows of shard %d: %v", p.node.id, file.Rows, shard, file.Err)
 			if file.Err == nil {
 				w.files = append(w.files, savedFile{p.node, keyspace.Shard(shard), files[shard].Bytes()})

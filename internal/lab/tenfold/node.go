@@ -53,6 +53,7 @@ func runIfNode() {
 		_, _ = io.Copy(io.Discard, os.Stdin)
 		os.Exit(0)
 	}()
+	log.SetFlags(log.Ltime | log.Lmicroseconds)
 	index, err := strconv.Atoi(os.Args[3])
 	if err == nil {
 		err = runNode(files(os.Args[2]), index)

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/cache/saved"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -48,8 +49,8 @@ type Options struct {
 	Cache  *cache.Cache
 	Shards int
 	Owner  func() saved.Owner
-	// Bytes is what the cache holds.
-	Bytes func() int64
+	// Memory is the cache's.
+	Memory *memory.Memory
 	// Seating is for the next process.
 	Seating func() Seating
 	Logger  *slog.Logger
@@ -62,7 +63,7 @@ type Dir struct {
 	// claimed is closed once the first attempt to claim the directory has ended, with claimErr.
 	claimed  chan struct{}
 	claimErr error
-	seating  atomic.Pointer[Seating]
+	hints    atomic.Pointer[hints]
 
 	// ctx ends all work. stopping asks for the last save, and ended says that nothing more will be done.
 	ctx             context.Context
@@ -98,7 +99,7 @@ func Open(path string) (*Dir, error) {
 	d.status.Problem = unanswered
 	go func() {
 		if d.claimErr = d.disk.claim(); d.claimErr == nil {
-			d.seating.Store(d.disk.readSeating())
+			d.hints.Store(d.disk.readHints())
 		}
 		close(d.claimed)
 		<-d.ctx.Done()
@@ -171,7 +172,7 @@ func (d *Dir) run() {
 }
 
 func (d *Dir) nextPeriod() time.Duration {
-	return max(shortestPeriod, timeFor(d.Bytes(), meanRate))
+	return max(shortestPeriod, timeFor(d.Memory.Stats().Bytes, meanRate))
 }
 
 // timeFor takes a rate in bytes a second.
@@ -235,7 +236,7 @@ func (d *Dir) Stop() {
 	}
 	defer d.cancel()
 	close(d.stopping)
-	for deadline := time.After(min(shortestStop+timeFor(d.Bytes(), stopRate), longestStop)); ; {
+	for deadline := time.After(min(shortestStop+timeFor(d.Memory.Stats().Bytes, stopRate), longestStop)); ; {
 		progress := d.progress.Load()
 		select {
 		case <-d.ended:

@@ -40,10 +40,26 @@ func (d *Dir) startLoads(ctx context.Context, loads *sync.WaitGroup) {
 		return
 	}
 	turns := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1))
+	loads.Go(func() { d.reserve(ctx, turns) })
 	for _, shard := range shards {
 		d.change(shard, func(s *ShardStatus) { s.Load.State = Loading })
 		loads.Go(func() { d.load(ctx, shard, turns) })
 	}
+}
+
+// reserve gets the memory ready for the rows, while the node waits to hear what has changed.
+func (d *Dir) reserve(ctx context.Context, turns chan struct{}) {
+	held := d.hints.Load()
+	if held == nil {
+		return
+	}
+	sideBySide(cap(turns), d.Memory.Parts(), func(part int) {
+		turns <- struct{}{}
+		if ctx.Err() == nil {
+			d.Memory.Reserve(part, held.Entries, held.Bytes)
+		}
+		<-turns
+	})
 }
 
 // reject removes a file that will never be of use.

@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"io"
 	"os"
+	"runtime"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/freshet/freshet/internal/cache/saved"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -32,10 +35,18 @@ const (
 	final
 )
 
+// workers is how many goroutines share a save. Whatever is written during a final one must be read from the origin
+// after the restart, so it takes all the processors that reads can spare.
+func (why occasion) workers() int {
+	if why == periodic {
+		return 1
+	}
+	return max(1, runtime.GOMAXPROCS(0)*3/4)
+}
+
 func (d *Dir) takePlaces() *saved.Save {
 	save := saved.BeginSave(d.Cache)
-	lacksPlace := func(f saved.File) bool { return f.Err != nil }
-	for began := time.Now(); slices.ContainsFunc(save.Files, lacksPlace) && time.Since(began) < placePatience && d.ctx.Err() == nil; {
+	for began := time.Now(); save.LacksPlace() && time.Since(began) < placePatience && d.ctx.Err() == nil; {
 		time.Sleep(placePatience / 20)
 		d.progress.Add(1)
 		save = saved.BeginSave(d.Cache)
@@ -49,7 +60,8 @@ func (d *Dir) save(why occasion) {
 		d.noteProblem(err)
 		return
 	}
-	d.disk.writeSeating(d.Seating())
+	held := d.Memory.Stats()
+	d.disk.writeHints(hints{d.Seating(), held.Entries, held.Bytes})
 	save, loads := d.takePlaces(), d.Status().Shards
 	began, files := time.Now(), make([]*os.File, len(save.Files))
 	expires := began.Add(d.nextPeriod() + lifetime)
@@ -64,17 +76,20 @@ func (d *Dir) save(why occasion) {
 		}
 		return files[shard], err
 	})
-	interruption := d.scan(save, why)
+	interruption := d.scanAll(save, why)
+	// To replace a file frees the pages of the earlier one, which takes about half as long as to write them.
+	errs := make([]error, len(files))
+	sideBySide(why.workers(), len(files), func(i int) {
+		if errs[i] = cmp.Or(save.Files[i].Err, interruption); files[i] != nil {
+			errs[i] = d.finish(files[i], keyspace.Shard(i), errs[i], why)
+		}
+	})
 
 	var problem error
 	var total Saved
 	for i := range save.Files {
 		shard, f := keyspace.Shard(i), &save.Files[i]
-		err := cmp.Or(f.Err, interruption)
-		if files[i] != nil {
-			err = d.finish(files[i], shard, err, why)
-		}
-		if err != nil {
+		if err := errs[i]; err != nil {
 			d.change(shard, func(s *ShardStatus) { s.NotSaved = err.Error() })
 			if !saved.IsNoPlace(err) {
 				problem = err
@@ -96,14 +111,34 @@ func (d *Dir) save(why occasion) {
 	}
 }
 
-// scan runs a save to its end, or says why it did not.
-func (d *Dir) scan(save *saved.Save, why occasion) error {
+// scanAll runs a save to its end, or says why it did not.
+func (d *Dir) scanAll(save *saved.Save, why occasion) error {
+	interruptions := make([]error, why.workers())
+	sideBySide(why.workers(), len(interruptions), func(i int) { interruptions[i] = d.scan(save.Scanner(), why) })
+	if err := cmp.Or(interruptions...); err != nil {
+		return err
+	}
+	save.End()
+	return nil
+}
+
+// sideBySide does so many jobs, on some goroutines.
+func sideBySide(workers, jobs int, do func(job int)) {
+	var group errgroup.Group
+	group.SetLimit(workers)
+	for job := range jobs {
+		group.Go(func() error { do(job); return nil })
+	}
+	_ = group.Wait()
+}
+
+func (d *Dir) scan(scanner *saved.Scanner, why occasion) error {
 	var stopping <-chan struct{}
 	if why == periodic {
 		stopping = d.stopping
 	}
 	for due := time.Now(); d.ctx.Err() == nil; {
-		written, done := save.Step()
+		written, done := scanner.Step()
 		if d.progress.Add(1); done {
 			return nil
 		}
@@ -119,6 +154,8 @@ func (d *Dir) scan(save *saved.Save, why occasion) error {
 			due = slices.MaxFunc([]time.Time{due, time.Now().Add(-time.Millisecond)}, time.Time.Compare)
 			due = due.Add(timeFor(written, peakRate))
 			time.Sleep(time.Until(due))
+		} else {
+			runtime.Gosched()
 		}
 	}
 	return errInterrupted

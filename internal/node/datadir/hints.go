@@ -10,12 +10,12 @@ import (
 )
 
 const (
-	seatName = "seat"
-	// seatLifetime is longer than that of the rows of any usual node.
-	seatLifetime = time.Hour
+	hintsName = "hints"
+	// hintsLifetime is longer than that of the rows of any usual node.
+	hintsLifetime = time.Hour
 )
 
-// Seating is the node's place in its cluster when it saved its rows. It is only a hint.
+// Seating is the node's place in its cluster when it saved its rows.
 type Seating struct {
 	// Seat decides the node's group, and so its slots. Nodes that stop cleanly give their seats up, and would take them anew in
 	// the order in which they return. With fewer copies than nodes, most saved rows would then be of other nodes' slots.
@@ -24,22 +24,30 @@ type Seating struct {
 	Nodes []placement.Node `json:"nodes"`
 }
 
-// SavedSeating returns the one that an earlier process left, or zero.
-func (d *Dir) SavedSeating() Seating {
-	if d == nil || d.seating.Load() == nil {
-		return Seating{}
-	}
-	return *d.seating.Load()
+// hints are what a process leaves to the next, besides its rows. No answer rests on them.
+type hints struct {
+	Seating
+	// Entries and Bytes are what the memory held.
+	Entries int64 `json:"entries"`
+	Bytes   int64 `json:"bytes"`
 }
 
-func (d *disk) readSeating() *Seating {
+// SavedSeating returns the one that an earlier process left, or zero.
+func (d *Dir) SavedSeating() Seating {
+	if d == nil || d.hints.Load() == nil {
+		return Seating{}
+	}
+	return d.hints.Load().Seating
+}
+
+func (d *disk) readHints() *hints {
 	const mostSeats = 1 << 8
-	name := filepath.Join(d.path, seatName)
-	if info, err := os.Stat(name); err != nil || time.Since(info.ModTime()) > seatLifetime {
+	name := filepath.Join(d.path, hintsName)
+	if info, err := os.Stat(name); err != nil || time.Since(info.ModTime()) > hintsLifetime {
 		return nil
 	}
 	text, _ := os.ReadFile(name)
-	s := new(Seating)
+	s := new(hints)
 	if json.Unmarshal(text, s) != nil || s.Seat >= mostSeats {
 		return nil
 	}
@@ -51,8 +59,8 @@ func (d *disk) readSeating() *Seating {
 	return s
 }
 
-func (d *disk) writeSeating(s Seating) {
+func (d *disk) writeHints(s hints) {
 	if text, err := json.Marshal(s); err == nil {
-		_ = os.WriteFile(filepath.Join(d.path, seatName), text, 0o600) // Without it the node takes any seat.
+		_ = os.WriteFile(filepath.Join(d.path, hintsName), text, 0o600) // Without it the node takes any seat.
 	}
 }
