@@ -44,6 +44,10 @@ func routes(db store) http.Handler {
 	handle(mux, "GET /drivers/{driver}/trip", func(r request) (*Trip, error) {
 		return activeTrip(r.Context(), r.driver)
 	})
+	mux.HandleFunc("GET /riders/{rider}/trips/{trip}/events", streamTrip)
+	mux.HandleFunc("GET /riders/{rider}/trips/{trip}/live", func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = w.Write(livePage) // It fails only if the caller has left.
+	})
 	return http.MaxBytesHandler(mux, 4<<10)
 }
 
