@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"iter"
 	"math/rand/v2"
 	"sync/atomic"
 
@@ -122,6 +123,11 @@ func (a apps) GetAsync(ctx context.Context, key string, done freshet.Callback) {
 
 func (a apps) GetManyAsync(ctx context.Context, keys []string, each freshet.ManyCallback) {
 	a.pick().GetManyAsync(ctx, keys, each)
+}
+
+// Watch implements traffic.Watcher.
+func (a apps) Watch(ctx context.Context, key string) iter.Seq2[freshet.Row, error] {
+	return a.pick().NewSession().Watch(ctx, key)
 }
 
 func (a apps) NewSession() traffic.Session {

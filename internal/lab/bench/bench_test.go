@@ -79,6 +79,7 @@ func TestEachMissingRuleShowsAsItsViolation(t *testing.T) {
 		// Reads in sessions would refresh most stale rows before the bound was reached.
 		{"horizon", strings.Replace(small(lag), sessionShares, "token_share: 0", 1), check.BoundedStaleness},
 		{"token", small(lag), check.ReadYourWrites},
+		{"watch-round", strings.Replace(small(lag+", no_scouts: true, watches: {count: 200}"), sessionShares, "token_share: 0", 1), check.SilentWatch},
 		{"limit", small(strings.Replace(ordinary, "origin_limit: 1000", "origin_limit: 20", 1) + "duration_s: 2"), check.OriginLimit},
 		// Each write leaves a large body unchanged, so the stream cannot carry the row, and the
 		// next write races with its refill.
@@ -106,6 +107,18 @@ func TestWritesAreFollowedThroughFailoverBulkAndMove(t *testing.T) {
 	writes := result.Series[0].Writes
 	if !result.Pass || result.Findings.Linearized == 0 || writes[len(writes)-1] == 0 {
 		t.Errorf("shard 0's writes by second: %v\n%s", writes, result)
+	}
+}
+
+func TestWatchesKeepTheirPromiseThroughFailoverBulkAndMove(t *testing.T) {
+	result := run(t, bench.Local{Shards: 2, Driving: bench.Driving{Apps: 2}, Workload: small(ordinary + `
+		watches: {count: 300, lifetime_s: 5}, duration_s: 5, faults: [
+		{at_s: 0, do: bulk_txn, shard: 1, rows: 2100},
+		{at_s: 0.5, do: primary_crash, shard: 0, promote_after_s: 0.5},
+		{at_s: 1, do: node_kill, node: 1},
+		{at_s: 2, do: range_move, shard: 1, share: 0.3, to_shard: 0}]`)})
+	if result.Violations > 0 || result.Watches.WakeUps.Count == 0 || len(result.Record.Problems) > 0 {
+		t.Errorf("got\n%s", result)
 	}
 }
 

@@ -123,7 +123,7 @@ func (w *Workload) UnmarshalYAML(y *yaml.Node) error {
 	}
 	return decode(y, (*plain)(w), "a workload", keys{
 		"name seed warmup_s duration_s min_shards min_nodes origin_limit cache_mb data reads writes sessions",
-		"timeout_ms hedge_after_ms shared_cpus save_rows no_scouts wal_keep_mb peer_round_trip_ms copies lookups phases faults random_faults expect",
+		"timeout_ms hedge_after_ms shared_cpus save_rows no_scouts wal_keep_mb peer_round_trip_ms copies lookups watches phases faults random_faults expect",
 	})
 }
 

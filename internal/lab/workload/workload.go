@@ -47,6 +47,7 @@ type Workload struct {
 	Reads        Reads         `yaml:"reads"`
 	Writes       Writes        `yaml:"writes"`
 	Lookups      *Lookups      `yaml:"lookups"`
+	Watches      *Watches      `yaml:"watches"`
 	Sessions     Sessions      `yaml:"sessions"`
 	Phases       []Phase       `yaml:"phases"`
 	Faults       []Fault       `yaml:"faults"`
@@ -203,6 +204,10 @@ func (w *Workload) Scaled(scale float64) *Workload {
 	rates := []*float64{&s.CacheMB, &s.Reads.Rate, &s.Writes.Rate}
 	for i := range s.Phases {
 		rates = append(rates, &s.Phases[i].HotReads, &s.Phases[i].HotWrites, &s.Phases[i].ScanReads)
+	}
+	if w.Watches != nil {
+		s.Watches = new(*w.Watches)
+		counts = append(counts, &s.Watches.Count)
 	}
 	for i := range s.Faults {
 		counts = append(counts, &s.Faults[i].Rows)

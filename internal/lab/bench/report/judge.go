@@ -48,6 +48,7 @@ type Result struct {
 	Periods []Stretch `json:"periods"`
 
 	Latency map[string]Latency `json:"latency"`
+	Watches *WatchResult       `json:"watches,omitempty"`
 	Faults  []FaultCost        `json:"faults"`
 	Expect  []Limit            `json:"expect"`
 	Series  []Series           `json:"series"`
@@ -104,6 +105,7 @@ func Judge(r *Record) (*Result, error) {
 	for i, e := range w.Expect {
 		res.checkExpect(e, &t.Windows[i], cmp.Or(e.To, w.Duration))
 	}
+	res.judgeWatches(w)
 	res.Violations = res.Findings.Total()
 	res.Pass = res.Violations == 0 && len(res.Failures) == 0
 	return res, nil
@@ -212,13 +214,17 @@ func (res *Result) checkExpect(e workload.Expect, window *Window, to workload.Se
 		{"max_ms", e.MaxMS, float64(window.Single.Percentile(100)), false},
 		{"multi_p99_ms", e.MultiP99MS, float64(window.Multi.Percentile(99)), false},
 	} {
-		if l.limit == nil {
-			continue
-		}
-		met := l.measured == *l.limit || l.measured > *l.limit == l.isFloor
-		res.Expect = append(res.Expect, Limit{name, l.key, *l.limit, l.measured, met})
-		if !met {
-			res.fail("%s: %s is %g, but the run gave %.4g", name, l.key, *l.limit, l.measured)
-		}
+		res.checkLimit(name, l.key, l.limit, l.measured, l.isFloor)
+	}
+}
+
+func (res *Result) checkLimit(window, key string, limit *float64, measured float64, isFloor bool) {
+	if limit == nil {
+		return
+	}
+	met := measured == *limit || measured > *limit == isFloor
+	res.Expect = append(res.Expect, Limit{window, key, *limit, measured, met})
+	if !met {
+		res.fail("%s: %s is %g, but the run gave %.4g", window, key, *limit, measured)
 	}
 }

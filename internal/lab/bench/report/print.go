@@ -73,6 +73,7 @@ func (res *Result) String() string {
 		line("look-ups", "answers judged: %s", strings.Join(judged, ", "))
 		line("", "with lists weighted, a shard took %.0f keys/s on average", res.OriginMean)
 	}
+	res.Watches.print(line)
 	for _, f := range res.worstFaults(12) {
 		line("fault", "%s at %g s: %.3f s lost, %.2f%% refused, origin reads %+.2f%%", f.Fault, f.At, f.Lost, 100*f.Refused, 100*f.OriginRise)
 		if slow := f.Slow; slow != nil && slow.Limit > Millis(OnTime.Milliseconds()) {

@@ -87,8 +87,9 @@ type Tally struct {
 	// Periods follow each other from the end of warm-up on.
 	Periods []Period `json:"periods"`
 	// Calls counts all that were due, and Behind those sent over SendSlack late or not at all.
-	Calls  int64 `json:"calls"`
-	Behind int64 `json:"behind"`
+	Calls   int64      `json:"calls"`
+	Behind  int64      `json:"behind"`
+	Watches WatchTally `json:"watches,omitzero"`
 	// Errors counts the reasons for refusals and failed writes after warm-up.
 	Errors map[string]int64 `json:"errors,omitempty"`
 
@@ -253,6 +254,9 @@ func (t *Tally) Merge(other *Tally) error {
 	}
 	for i := range other.Periods {
 		t.Periods[i].merge(&other.Periods[i])
+	}
+	if other.Watches.Watchers > 0 {
+		t.Watches.merge(&other.Watches)
 	}
 	t.Calls += other.Calls
 	t.Behind += other.Behind

@@ -56,6 +56,10 @@ func (g *Generator) Run(ctx context.Context) (*report.Tally, error) {
 	if g.Breakdown {
 		others.Go(func() { untimed = g.timeBareTrips(sending, whole) })
 	}
+	var unwatched error
+	if g.Workload.Watches != nil {
+		others.Go(func() { whole.Watches, unwatched = g.watch(sending) })
+	}
 	g.main.pace(ctx)
 	stop()
 	others.Wait()
@@ -65,7 +69,7 @@ func (g *Generator) Run(ctx context.Context) (*report.Tally, error) {
 			return nil, err
 		}
 	}
-	return whole, errors.Join(ctx.Err(), untimed)
+	return whole, errors.Join(ctx.Err(), untimed, unwatched)
 }
 
 func (p *pacer) pace(ctx context.Context) {
