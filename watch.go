@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"strings"
 
 	"github.com/freshet/freshet/internal/client/watch"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -30,19 +31,17 @@ var ErrNotCurrent = errors.New("not current")
 func (s *Session) Watch(ctx context.Context, key string) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		if len(key) > keyspace.MaxKeyBytes {
-			yield(nil, fmt.Errorf("freshet: watch %q: %w: %w", key[:32]+"...", ErrInvalid, keyspace.ErrKeyTooLong))
+			yield(nil, &watchError{key[:32] + "...", ErrInvalid, keyspace.ErrKeyTooLong.Error()})
 			return
 		}
 		// To the session, the watch is one long read.
 		tokens := s.request(read.Session).Session
 		sent := tokens.Begin()
 		if len(sent.Text) > token.MaxBytes {
-			yield(nil, fmt.Errorf("freshet: watch %q: %w: %w", key, ErrInvalid, token.ErrTooLong))
+			yield(nil, &watchError{key, ErrInvalid, token.ErrTooLong.Error()})
 			return
 		}
-		fail := func(kind error, reason string) bool {
-			return yield(nil, fmt.Errorf("freshet: watch %q: %w: %s", key, kind, reason))
-		}
+		fail := func(kind error, reason string) bool { return yield(nil, &watchError{key, kind, reason}) }
 		err := s.client.watcher.Follow(ctx, key, sent.Text, func(news watch.News) bool {
 			switch news.Kind {
 			case watch.Value:
@@ -61,7 +60,20 @@ func (s *Session) Watch(ctx context.Context, key string) iter.Seq2[Row, error] {
 			}
 		})
 		if err != nil {
-			yield(nil, fmt.Errorf("freshet: watch %q: %w", key, err))
+			yield(nil, &watchError{key: key, kind: err})
 		}
 	}
 }
+
+// watchError puts off its formatting, since a great many watchers may have to be told within a moment.
+type watchError struct {
+	key    string
+	kind   error
+	reason string
+}
+
+func (e *watchError) Error() string {
+	return strings.TrimSuffix(fmt.Sprintf("freshet: watch %q: %v: %s", e.key, e.kind, e.reason), ": ")
+}
+
+func (e *watchError) Unwrap() error { return e.kind }

@@ -6,11 +6,14 @@ import (
 	"github.com/freshet/freshet/internal/model/striped"
 )
 
-// Stats describes a server. All but the first two fields count from its start.
+// Stats describes a server. Requests and the fields after it count from its start.
 type Stats struct {
 	Connections int
 	// Waiting is the number of reads that have no answer yet.
 	Waiting int
+	// Watches take WatchBytes.
+	Watches    int
+	WatchBytes int64
 
 	// Requests counts commands and frames.
 	Requests uint64
@@ -37,7 +40,9 @@ func (s *Server) Stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c := &s.counters
+	watches, watchBytes := s.watches.Size()
 	return Stats{
+		Watches: watches, WatchBytes: watchBytes,
 		Connections: len(s.links),
 		Waiting:     int(c.waiting.Load()),
 		Requests:    c.requests.Load(),

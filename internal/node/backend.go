@@ -23,10 +23,11 @@ func (n *node) active(m *placement.Map) bool {
 
 // Report implements admin.Backend.
 func (n *node) Report() admin.Report {
-	now, memory := clock.Now(), n.memory.Stats()
+	now, memory, clients := clock.Now(), n.memory.Stats(), n.edge.Stats()
 	report := admin.Report{
 		Entries: memory.Entries, MemoryBytes: memory.Bytes, MemoryLimit: memory.Limit, Evictions: memory.Evictions,
-		Connections: n.edge.Stats().Connections, PeerDropped: n.mesh.Dropped(), Traffic: n.meter.Counts(), Unwelcome: n.unwelcome(n.placement.Load()),
+		Connections: clients.Connections, Watches: clients.Watches, WatchBytes: clients.WatchBytes,
+		PeerDropped: n.mesh.Dropped(), Traffic: n.meter.Counts(), Unwelcome: n.unwelcome(n.placement.Load()),
 	}
 	n.reportCopies(&report)
 	if settings := n.needRestart.Load(); settings != nil {

@@ -122,8 +122,13 @@ func New(options Options) *Hub {
 	return h
 }
 
-// Size returns the number of watches, and the memory that they are charged for.
-func (h *Hub) Size() (watches int, bytes int64) { return int(h.watches.Load()), h.bytes.Load() }
+// Size returns the number of watches, and the memory that they are charged for. A nil hub has none.
+func (h *Hub) Size() (watches int, bytes int64) {
+	if h == nil {
+		return 0, 0
+	}
+	return int(h.watches.Load()), h.bytes.Load()
+}
 
 // Call takes a client's request.
 func (h *Hub) Call(call *Call) { h.note(func(n *notes) { n.calls = append(n.calls, call) }) }

@@ -16,7 +16,7 @@ import (
 const (
 	// A round begins every roundInterval, and sooner if the lease would otherwise have less than renewBefore left.
 	roundInterval, leastInterval = 500 * time.Millisecond, 200 * time.Millisecond
-	renewBefore                  = 600 * time.Millisecond
+	renewBefore                  = 700 * time.Millisecond
 	// lasts is how long a watch's answer must stay fresh. One that does not counts as a miss, so a late shard ends no other's lease.
 	lasts = renewBefore + leastInterval
 	// notice is taken off each lease, for a client's timer to be late by.

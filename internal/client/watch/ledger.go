@@ -26,6 +26,8 @@ const (
 	firstValueWait = time.Second
 	// A watch that nodes hand back waits for twice as long each time, up to mostDoublings times.
 	mostDoublings = 5
+	// All of a client's watches may have to be told at once, so its leases end sooner by tellTime for each.
+	tellTime, mostTellTime = 4 * time.Microsecond, 250 * time.Millisecond
 )
 
 // Ledger is a client's watches, and the leases that vouch for them. It is not safe for concurrent use.
@@ -144,6 +146,7 @@ func (l *Ledger) Remove(w *Watch) {
 }
 
 // Next returns a watcher's news, if it has any. A value is given only while it is current, and again after each time that it was not.
+// Calls for different watches may overlap each other, though no other method.
 func (w *Watch) Next(now clock.Instant) (news News, ok bool) {
 	switch vouched := now < w.lease.until; {
 	case len(w.urgent) > 0:
@@ -272,7 +275,7 @@ func (l *Ledger) Take(now clock.Instant, s *Set, leased time.Duration, events []
 	}
 	// A watcher may have seen the old lease end, before any Tick has.
 	ended := s.lapsed || now >= s.lease.until
-	s.sent, s.lease.until = slices.Delete(s.sent, 0, 1), from.Add(leased)
+	s.sent, s.lease.until = slices.Delete(s.sent, 0, 1), from.Add(leased-min(time.Duration(l.watches)*tellTime, mostTellTime))
 	if ended && now < s.lease.until {
 		s.lapsed = false
 		s.wakeCovered()
@@ -316,6 +319,19 @@ func (l *Ledger) uncover(s *Set, w *Watch, reason string, left *grace) *grace {
 func (s *Set) wakeCovered() {
 	for _, w := range s.byID {
 		if w.lease == &s.lease {
+			w.wake()
+		}
+	}
+}
+
+func (l *Ledger) wakeAll() {
+	for _, s := range l.sets {
+		for _, w := range s.byID {
+			w.wake()
+		}
+	}
+	for _, waiting := range l.homeless {
+		for _, w := range waiting.watches {
 			w.wake()
 		}
 	}

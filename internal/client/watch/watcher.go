@@ -39,8 +39,11 @@ type Watcher struct {
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
-	mu      sync.Mutex
-	ledger  Ledger
+	// Watchers take their news under mu's read lock, so that thousands which are woken together do not queue for it.
+	mu     sync.RWMutex
+	ledger Ledger
+	// bells are rung once mu has been released.
+	bells   []chan struct{}
 	ticking bool
 	conns   map[placement.NodeID]*conn
 	avoided map[placement.NodeID]failure
@@ -83,8 +86,18 @@ func New(cluster *dispatch.Dispatcher) *Watcher {
 func (w *Watcher) Close() {
 	w.mu.Lock()
 	w.stop()
-	w.mu.Unlock()
+	w.ledger.wakeAll()
+	w.unlock()
 	w.workers.Wait()
+}
+
+func (w *Watcher) unlock() {
+	bells := w.bells
+	w.bells = nil
+	w.mu.Unlock()
+	for _, bell := range bells {
+		wake.Up(bell)
+	}
 }
 
 // Follow passes a key's news to tell, until that returns false. If ctx or the watcher ends first, it returns why.
@@ -99,14 +112,13 @@ func (w *Watcher) Follow(ctx context.Context, key, token string, tell func(News)
 		if w.life.Err() != nil {
 			return dispatch.ErrClosed
 		}
-		w.mu.Lock()
+		w.mu.RLock()
 		news, ok := watch.Next(clock.Now())
-		w.mu.Unlock()
+		w.mu.RUnlock()
 		if !ok {
 			select {
 			case <-bell:
 			case <-ctx.Done():
-			case <-w.life.Done():
 			}
 		} else if !tell(news) {
 			return nil
@@ -117,7 +129,7 @@ func (w *Watcher) Follow(ctx context.Context, key, token string, tell func(News)
 
 func (w *Watcher) add(key, token string, bell chan struct{}) *Watch {
 	w.mu.Lock()
-	defer w.mu.Unlock()
+	defer w.unlock()
 	if w.life.Err() != nil {
 		return nil
 	}
@@ -125,7 +137,7 @@ func (w *Watcher) add(key, token string, bell chan struct{}) *Watch {
 		w.ticking = true
 		w.workers.Go(w.keepTicking)
 	}
-	watch := w.ledger.Add(clock.Now(), key, token, func() { wake.Up(bell) })
+	watch := w.ledger.Add(clock.Now(), key, token, func() { w.bells = append(w.bells, bell) })
 	if watch.set != nil {
 		w.conns[watch.set.Node].call()
 	}
@@ -134,7 +146,7 @@ func (w *Watcher) add(key, token string, bell chan struct{}) *Watch {
 
 func (w *Watcher) remove(watch *Watch) {
 	w.mu.Lock()
-	defer w.mu.Unlock()
+	defer w.unlock()
 	w.ledger.Remove(watch)
 }
 
@@ -200,7 +212,7 @@ func (w *Watcher) run(c *conn) {
 		w.mu.Lock()
 		c.link = l
 		c.call()
-		w.mu.Unlock()
+		w.unlock()
 		l.Serve(func(frames []wire.Frame) error {
 			for i := 0; i < len(frames) && err == nil; i++ {
 				err = w.handle(c, frames[i])
@@ -213,7 +225,7 @@ func (w *Watcher) run(c *conn) {
 		err = errors.New("the connection ended")
 	}
 	w.mu.Lock()
-	defer w.mu.Unlock()
+	defer w.unlock()
 	w.fail(c, err)
 }
 
@@ -243,7 +255,7 @@ func (w *Watcher) takeChanges(c *conn, body []byte) (err error) {
 		return err
 	}
 	w.mu.Lock()
-	defer w.mu.Unlock()
+	defer w.unlock()
 	sent, asked := c.set.Unanswered()
 	if w.conns[c.set.Node] != c {
 		return errGivenUp
@@ -316,7 +328,7 @@ func (w *Watcher) keepTicking() {
 
 func (w *Watcher) tick() (again bool) {
 	w.mu.Lock()
-	defer w.mu.Unlock()
+	defer w.unlock()
 	now := clock.Now()
 	clear(w.holders)
 	maps.DeleteFunc(w.avoided, func(_ placement.NodeID, f failure) bool { return now >= f.until })

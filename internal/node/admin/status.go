@@ -76,6 +76,9 @@ type Report struct {
 	AutoCopies bool `json:"auto_copies"`
 	// Connections is the number of open client connections.
 	Connections int `json:"connections"`
+	// Watches is the number of clients' watches, which are charged WatchBytes.
+	Watches    int   `json:"watches"`
+	WatchBytes int64 `json:"watch_bytes"`
 	// PeerDropped counts messages to other nodes that were discarded unsent.
 	PeerDropped uint64 `json:"peer_dropped"`
 	// Compared counts the entries that the monitor checked against the store, and Mismatched
