@@ -79,9 +79,12 @@ func (ws *watchers) follow(ctx context.Context, key trips.Key) {
 	stopAt := ws.end
 	if mean := ws.Workload.Watches.Lifetime.Duration(); mean > 0 {
 		lifetime := time.Duration(rand.ExpFloat64() * float64(mean))
-		limited, cancel := context.WithTimeout(ctx, lifetime)
-		defer cancel()
-		ctx, stopAt = limited, min(ws.end, ws.Now()+lifetime)
+		stopAt = min(stopAt, ws.Now()+lifetime)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if stopAt < ws.end { // A million timers would take a core of Go's scheduler.
+		defer time.AfterFunc(stopAt-ws.Now(), cancel).Stop()
 	}
 	state, lapsed := check.Watch{Key: key}, false
 	for row, err := range ws.target.Watch(ctx, ws.Share.ID(key).CacheKey()) {
