@@ -8,6 +8,7 @@ import { wrap } from "./pg.js";
 import { read, shorten, type Terms } from "./reads.js";
 import type { Row } from "./rows.js";
 import { current, type Session, sessionOf } from "./session.js";
+import { readSnapshot } from "./snapshot.js";
 import { Tokens } from "./tokens.js";
 import { Mode } from "./wire.js";
 
@@ -21,6 +22,8 @@ export interface Options extends ClusterOptions {
 export interface ReadOptions {
   /** Reflect every write acknowledged before the call, by anyone. That takes a few milliseconds more. */
   strict?: boolean | undefined;
+  /** Reflect every transaction of the key's shard that the session's causal reads and snapshots have seen, and all earlier ones. */
+  causal?: boolean | undefined;
   timeoutMs?: number | undefined;
 }
 
@@ -55,13 +58,13 @@ export class Cache {
   /** Returns a key's row, or null if there is none. */
   get<T = Row>(key: string, options?: ReadOptions): Promise<T | null> {
     const terms = this.terms(options, 0);
-    return terms ? (read(this.dispatcher, key, terms) as Promise<T | null>) : Promise.reject(badTimeout());
+    return terms instanceof FreshetError ? Promise.reject(terms) : (read(this.dispatcher, key, terms) as Promise<T | null>);
   }
 
-  /** Returns a row or null for each key, in order, or fails if any key does. The rows are not from one snapshot. */
+  /** Returns a row or null for each key, in order, or fails if any key does. It may show half a transaction. */
   async getMany<T = Row>(keys: readonly string[], options?: ReadOptions): Promise<(T | null)[]> {
     const terms = this.terms(options, keys.length > 1 ? 1 + Math.floor(Math.random() * 0xffff) : 0);
-    if (!terms) throw badTimeout();
+    if (terms instanceof FreshetError) throw terms;
     const reads = keys.map((key) => read(this.dispatcher, key, terms) as Promise<T | null>);
     try {
       return await Promise.all(reads);
@@ -70,6 +73,14 @@ export class Cache {
       const errors = (await Promise.allSettled(reads)).flatMap((each) => (each.status === "rejected" ? [each.reason as FreshetError] : []));
       throw errors.find(({ code }) => code === "write_lost") ?? errors.find(({ retryable }) => !retryable) ?? first;
     }
+  }
+
+  /** Is getMany that shows each shard at one position in its log, and so no half transaction. In a session it is causal. */
+  async getSnapshot<T = Row>(keys: readonly string[], options?: Pick<ReadOptions, "timeoutMs">): Promise<(T | null)[]> {
+    const terms = this.terms(options, 0);
+    if (terms instanceof FreshetError) throw terms;
+    if (terms.mode === Mode.Strict) throw new FreshetError("invalid", "a snapshot cannot be strict");
+    return (await readSnapshot(this.dispatcher, keys, { ...terms, mode: Mode.Snapshot })) as (T | null)[];
   }
 
   /** Returns the rows of a table that is declared with `by`. */
@@ -82,7 +93,7 @@ export class Cache {
   /** Returns the number of the shard that owns a key: write its row there. It asks a node, and follows a move within 2 s. */
   async shardOf(key: string, options?: Pick<ReadOptions, "timeoutMs">): Promise<number> {
     const terms = this.terms(options, 0);
-    if (!terms) throw badTimeout();
+    if (terms instanceof FreshetError) throw terms;
     return (await read(this.dispatcher, key, { ...terms, mode: Mode.ShardOf, tokens: undefined })) as number;
   }
 
@@ -125,12 +136,14 @@ export class Cache {
     this.dispatcher.close();
   }
 
-  /** Returns undefined if the timeout is no timeout. */
-  private terms(options: ReadOptions | undefined, lot: number): Terms | undefined {
+  /** Returns an error if the options are wrong. */
+  private terms(options: ReadOptions | undefined, lot: number): Terms | FreshetError {
     const timeoutMs = options?.timeoutMs ?? this.timeoutMs;
-    if (!isTimeout(timeoutMs)) return undefined;
+    if (!isTimeout(timeoutMs)) return badTimeout();
     const tokens = current.getStore();
+    if (options?.causal && !tokens) return new FreshetError("invalid", "a causal read needs a session");
     const began = performance.now();
-    return { mode: options?.strict ? Mode.Strict : tokens ? Mode.Session : Mode.Bounded, lot, tokens, began, deadline: began + timeoutMs };
+    const usual = tokens ? Mode.Session : Mode.Bounded;
+    return { mode: options?.strict ? Mode.Strict : options?.causal ? Mode.Causal : usual, lot, tokens, began, deadline: began + timeoutMs };
   }
 }

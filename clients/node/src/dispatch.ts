@@ -6,7 +6,7 @@ import { Cluster, type ClusterOptions, Health } from "./cluster.js";
 import { FreshetError } from "./errors.js";
 import type { Attempt, Link } from "./link.js";
 import type { ColumnType } from "./rows.js";
-import { type Answer, type Get, Mode, slotOf, Status } from "./wire.js";
+import { type Answer, type Get, Mode, slotFor, Status } from "./wire.js";
 
 const SWEEP_MS = 2;
 const UPKEEP_MS = 100;
@@ -46,7 +46,7 @@ class Call implements Get {
 
   constructor(readonly request: Request) {
     ({ mode: this.mode, key: this.key, token: this.token, lot: this.lot } = request);
-    this.slot = request.mode <= Mode.Strict ? slotOf(request.key) : undefined;
+    this.slot = slotFor(request);
   }
 
   leave(link: Link<Call>): void {

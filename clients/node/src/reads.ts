@@ -1,9 +1,9 @@
 import { performance } from "node:perf_hooks";
 import type { Dispatcher, Request } from "./dispatch.js";
 import { FreshetError, messageOf } from "./errors.js";
-import { type ColumnType, parseRow } from "./rows.js";
+import { columnsOf, type ColumnType, parseRow } from "./rows.js";
 import type { Sent, Tokens } from "./tokens.js";
-import { type Answer, Mode, Status } from "./wire.js";
+import { type Answer, Mode, SEPARATOR, Status } from "./wire.js";
 
 const MAX_KEY_BYTES = 1024;
 const noToken: Sent = { text: "", read: 0 };
@@ -17,12 +17,26 @@ export interface Terms {
   readonly deadline: number;
 }
 
+export function checkKey(key: string): void {
+  if (typeof key !== "string") throw new FreshetError("invalid", 'a key is a string, such as "trips:42"');
+  if (key.length > MAX_KEY_BYTES) throw new FreshetError("invalid", `a key may have at most ${MAX_KEY_BYTES} bytes`, key);
+}
+
 export function read(dispatcher: Dispatcher, key: string, terms: Terms): Promise<unknown> {
   return new Promise((resolve, reject) => {
-    if (typeof key !== "string") throw new FreshetError("invalid", 'a key is a string, such as "trips:42"');
-    if (key.length > MAX_KEY_BYTES) throw new FreshetError("invalid", `a key may have at most ${MAX_KEY_BYTES} bytes`, key);
-    dispatcher.submit(new Read(dispatcher, key, terms, resolve, reject), terms.began);
+    checkKey(key);
+    submit(dispatcher, key, terms, resolve, reject);
   });
+}
+
+export function submit(dispatcher: Dispatcher, key: string, terms: Terms, resolve: (row: unknown) => void, reject: (error: FreshetError) => void): void {
+  dispatcher.submit(new Read(dispatcher, key, terms, resolve, reject), terms.began);
+}
+
+function parseSnapshot(joinedKeys: string, text: string, bytea: ReadonlyMap<string, ColumnType>): unknown[] {
+  const [keys, rows] = [joinedKeys.split(SEPARATOR), text.split(SEPARATOR)];
+  if (rows.length !== keys.length) throw new RangeError(`a node gave ${rows.length} rows for ${keys.length} keys`);
+  return keys.map((key, i) => (rows[i] ? parseRow(rows[i], columnsOf(key, bytea)) : null));
 }
 
 /** One key's read, with the session's token as it is now. */
@@ -56,7 +70,8 @@ class Read implements Request {
 
     let row: unknown = null;
     try {
-      if (status === Status.Found) row = parseRow(text, bytea.size > 0 ? bytea.get(this.key.slice(0, this.key.indexOf(":"))) : undefined);
+      if (this.mode === Mode.Snapshot) row = parseSnapshot(this.key, text, bytea);
+      else if (status === Status.Found) row = parseRow(text, columnsOf(this.key, bytea));
     } catch (error) {
       const { code, reason } = error instanceof FreshetError ? error : { code: "invalid" as const, reason: messageOf(error) };
       return this.failed(new FreshetError(code, reason, this.key));

@@ -20,6 +20,11 @@ export function byteaColumns({ kinds = 0, members = {} }: ColumnType): ColumnTyp
   return kinds & BYTEA || leading.length > 0 ? { kinds, members: Object.fromEntries(leading) } : undefined;
 }
 
+/** Returns the bytea columns of a key's table. */
+export function columnsOf(key: string, bytea: ReadonlyMap<string, ColumnType>): ColumnType | undefined {
+  return bytea.size > 0 ? bytea.get(key.slice(0, key.indexOf(":"))) : undefined;
+}
+
 export function parseRow(json: string, bytea: ColumnType | undefined): unknown {
   let row: unknown = JSON.parse(json);
   if (hasRounded(row)) row = withBigints(row, JSON.parse(json.replace(stringOrNumber, quoteIfRounded)));

@@ -1,8 +1,11 @@
 // The binary protocol's bytes, as docs/protocol.md describes them.
 
 export const enum Kind { Get = 1, Answer = 2, Pending = 3, Ping = 6, Pong = 7, Drain = 9, Clock = 10, Types = 11, Holding = 13 }
-export const enum Mode { Bounded, Session, Strict, ShardOf, Join }
+export const enum Mode { Bounded, Session, Strict, ShardOf, Join, Causal, Snapshot }
 export const enum Status { Found, Absent, Refused, Elsewhere, Invalid, Lost }
+
+/** It stands between the keys of a snapshot, and between its rows. */
+export const SEPARATOR = "\0";
 
 const LENGTH_BYTES = 4;
 /** Gets and answers start with an id, a code, milliseconds and a length. */
@@ -162,6 +165,12 @@ const crcTable = Uint16Array.from({ length: 256 }, (_, byte) => {
   for (let bit = 0; bit < 8; bit++) crc = (crc << 1) ^ (crc & 0x8000 ? 0x1021 : 0);
   return crc;
 });
+
+/** The slot whose holders should get a read, or undefined if any node will do. */
+export function slotFor({ mode, key }: Get): number | undefined {
+  if (mode === Mode.ShardOf || mode === Mode.Join) return undefined;
+  return slotOf(mode === Mode.Snapshot ? (key.split(SEPARATOR, 1)[0] ?? "") : key);
+}
 
 /** A key's slot in Redis Cluster: the CRC-16 of its UTF-8, or of the part in braces. */
 export function slotOf(key: string): number {

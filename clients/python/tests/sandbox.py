@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import socket
 import subprocess
 import tempfile
@@ -116,6 +117,15 @@ class Sandbox(ExitStack):
 
     def fault(self, yaml: str) -> None:
         subprocess.run([FRESHET, "sandbox", "fault", "--dir", self.dir, yaml], check=True, capture_output=True)
+
+    @contextmanager
+    def frozen_node(self, number: int) -> Iterator[None]:
+        pid = self.info["nodes"][number]["pid"]
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            os.kill(pid, signal.SIGCONT)
 
     @contextmanager
     def delayed_stream(self) -> Iterator[None]:

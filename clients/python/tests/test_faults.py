@@ -1,7 +1,5 @@
 import asyncio
 import json
-import os
-import signal
 import ssl
 import subprocess
 import threading
@@ -38,12 +36,8 @@ def test_sessions_see_their_writes_while_the_nearest_node_is_frozen_killed_and_r
             users = [threads.submit(user, trip) for trip in range(len(rounds))]
             try:
                 go_on()
-                nearest = box.info["nodes"][0]["pid"]
-                os.kill(nearest, signal.SIGSTOP)
-                try:
+                with box.frozen_node(0):
                     go_on()
-                finally:
-                    os.kill(nearest, signal.SIGCONT)
                 go_on()
                 box.fault("{do: node_kill, node: 0}")
                 go_on()

@@ -12,6 +12,7 @@ from ._link import Options, split_address
 from ._reads import Steps, read, shorten
 from ._rows import Row
 from ._session import Session, entered
+from ._snapshot import read_snapshot
 from ._tokens import Tokens, current
 from ._waiting import Engine
 
@@ -68,6 +69,8 @@ class Cache:
 
     A read reflects every write that was acknowledged more than 2 s before it. In a session, it also reflects the
     session's own writes. With strict=True, it reflects every earlier write, which takes a few milliseconds more.
+    With causal=True, it reflects every transaction of the key's shard that the session's causal reads and snapshots
+    have seen, and all earlier ones.
     """
 
     def __init__(self, options: Options, timeout: float) -> None:
@@ -77,29 +80,47 @@ class Cache:
         self._engines: dict[int, Engine] = {}
         """By process id. Some servers fork without running Python's hooks, so each read looks its own up."""
 
-    def get(self, key: str, *, strict: bool = False, timeout: float | None = None) -> Row | None:
+    def get(self, key: str, *, strict: bool = False, causal: bool = False, timeout: float | None = None) -> Row | None:
         """Returns a key's row, or None if there is none."""
-        return _row(key, self._run(self._read((key,), strict, timeout))[0])
+        return _row(key, self._run(self._read((key,), strict, causal, timeout))[0])
 
-    async def aget(self, key: str, *, strict: bool = False, timeout: float | None = None) -> Row | None:
+    async def aget(
+        self, key: str, *, strict: bool = False, causal: bool = False, timeout: float | None = None
+    ) -> Row | None:
         """Is get for asyncio."""
-        return _row(key, (await self._arun(self._read((key,), strict, timeout)))[0])
+        return _row(key, (await self._arun(self._read((key,), strict, causal, timeout)))[0])
 
-    def get_many(self, keys: Iterable[str], *, strict: bool = False, timeout: float | None = None) -> list[Any]:
-        """Returns a row, a list or None for each key, or fails if any key does. The rows are not one snapshot."""
-        return self._run(self._read(_keys(keys), strict, timeout))
+    def get_many(
+        self, keys: Iterable[str], *, strict: bool = False, causal: bool = False, timeout: float | None = None
+    ) -> list[Any]:
+        """Returns a row, a list or None for each key, or fails if any key does. It may show half a transaction."""
+        return self._run(self._read(_keys(keys), strict, causal, timeout))
 
-    async def aget_many(self, keys: Iterable[str], *, strict: bool = False, timeout: float | None = None) -> list[Any]:
+    async def aget_many(
+        self, keys: Iterable[str], *, strict: bool = False, causal: bool = False, timeout: float | None = None
+    ) -> list[Any]:
         """Is get_many for asyncio."""
-        return await self._arun(self._read(_keys(keys), strict, timeout))
+        return await self._arun(self._read(_keys(keys), strict, causal, timeout))
 
-    def get_list(self, key: str, *, strict: bool = False, timeout: float | None = None) -> list[Row]:
+    def get_snapshot(self, keys: Iterable[str], *, timeout: float | None = None) -> list[Any]:
+        """Is get_many that shows each shard at one position in its log. In a session it is causal."""
+        return self._run(read_snapshot(_keys(keys), current.get(), self._deadline(timeout)))
+
+    async def aget_snapshot(self, keys: Iterable[str], *, timeout: float | None = None) -> list[Any]:
+        """Is get_snapshot for asyncio."""
+        return await self._arun(read_snapshot(_keys(keys), current.get(), self._deadline(timeout)))
+
+    def get_list(
+        self, key: str, *, strict: bool = False, causal: bool = False, timeout: float | None = None
+    ) -> list[Row]:
         """Returns the rows of a table that is declared with `by`."""
-        return _list(key, self._run(self._read((key,), strict, timeout))[0])
+        return _list(key, self._run(self._read((key,), strict, causal, timeout))[0])
 
-    async def aget_list(self, key: str, *, strict: bool = False, timeout: float | None = None) -> list[Row]:
+    async def aget_list(
+        self, key: str, *, strict: bool = False, causal: bool = False, timeout: float | None = None
+    ) -> list[Row]:
         """Is get_list for asyncio."""
-        return _list(key, (await self._arun(self._read((key,), strict, timeout)))[0])
+        return _list(key, (await self._arun(self._read((key,), strict, causal, timeout)))[0])
 
     def shard_of(self, key: str, *, timeout: float | None = None) -> int:
         """Returns the number of the shard to write a key's row to. It asks a node, and follows a move within 2 s."""
@@ -149,9 +170,11 @@ class Cache:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _read(self, keys: tuple[str, ...], strict: bool, timeout: float | None) -> Steps[list[Any]]:
+    def _read(self, keys: tuple[str, ...], strict: bool, causal: bool, timeout: float | None) -> Steps[list[Any]]:
         tokens = current.get()
-        mode: wire.Mode = wire.STRICT if strict else wire.SESSION if tokens else wire.BOUNDED
+        if causal and not tokens:
+            raise InvalidError("a causal read needs a session")
+        mode: wire.Mode = wire.STRICT if strict else wire.CAUSAL if causal else wire.SESSION if tokens else wire.BOUNDED
         return read(keys, mode, tokens, self._deadline(timeout))
 
     def _deadline(self, timeout: float | None) -> float:
@@ -203,7 +226,7 @@ class Cache:
 
 def _keys(keys: Iterable[str]) -> tuple[str, ...]:
     if isinstance(keys, str):
-        raise InvalidError("get_many takes a list of keys, and not one key", keys)
+        raise InvalidError("give a list of keys, and not one key", keys)
     return tuple(keys)
 
 

@@ -12,6 +12,16 @@ if TYPE_CHECKING:
     from ._link import Link
 
 
+def encoded(key: str) -> bytes:
+    try:
+        key_bytes = key.encode()
+    except (AttributeError, UnicodeError):
+        raise InvalidError(f'{key!r} is no key; a key is a string, such as "trips:42"') from None
+    if len(key_bytes) > wire.MAX_KEY_BYTES:
+        raise InvalidError(f"a key may have at most {wire.MAX_KEY_BYTES} bytes", key)
+    return key_bytes
+
+
 class Answer(NamedTuple):
     """Any answer but a refusal or a redirection."""
 
@@ -47,17 +57,20 @@ class Call:
     __slots__ = ("awaited", "batch", "doubted", "ended", "index", "key", "key_bytes", "refusal", "slot", "tried")
 
     def __init__(self, batch: Batch, index: int, key: str) -> None:
-        try:
-            self.key_bytes = key.encode()
-        except (AttributeError, UnicodeError):
-            raise InvalidError(f'{key!r} is no key; a key is a string, such as "trips:42"') from None
-        if len(self.key_bytes) > wire.MAX_KEY_BYTES:
-            raise InvalidError(f"a key may have at most {wire.MAX_KEY_BYTES} bytes", key)
         self.batch = batch
         self.index = index
         self.key = key
-        self.slot = wire.slot_of(self.key_bytes) if batch.mode <= wire.STRICT else None
+        self.slot: int | None = None
         """None if any node will do."""
+        if batch.mode == wire.SNAPSHOT:
+            self.key_bytes = key.encode()
+            if len(self.key_bytes) > wire.MAX_SNAPSHOT_BYTES:
+                raise InvalidError(f"a snapshot's keys may have at most {wire.MAX_SNAPSHOT_BYTES} bytes together")
+            self.slot = wire.slot_of(self.key_bytes.partition(wire.SEPARATOR)[0])
+        else:
+            self.key_bytes = encoded(key)
+            if batch.mode != wire.SHARD_OF and batch.mode != wire.JOIN:
+                self.slot = wire.slot_of(self.key_bytes)
         self.ended = False
         self.awaited = 0
         """How many attempts are counted on."""

@@ -4,21 +4,24 @@ Each function is a generator that yields the calls of a batch, and goes on when 
 serves blocking and asyncio callers, and rows are parsed outside the dispatcher's lock.
 """
 
-from collections.abc import Generator, Sequence
+from collections.abc import Callable, Generator, Sequence
 from time import monotonic
 from typing import Any, TypeVar
 
 from . import _wire as wire
 from ._calls import Answer, Batch, Call
 from ._errors import FreshetError, InvalidError, RefusedError, UnavailableError, WriteLostError
-from ._rows import parse_row
+from ._rows import Tables, parse_row
 from ._tokens import Sent, Tokens
 
 T = TypeVar("T")
 Steps = Generator[list[Call], None, T]
+Parse = Callable[[str, bytes, Tables], Any]
 
 
-def read(keys: Sequence[str], mode: wire.Mode, tokens: Tokens | None, deadline: float) -> Steps[list[Any]]:
+def read(
+    keys: Sequence[str], mode: wire.Mode, tokens: Tokens | None, deadline: float, parse: Parse = parse_row
+) -> Steps[list[Any]]:
     """Gives a row or None for each key, or raises the gravest of their errors."""
     while keys:
         sent = tokens.begin() if tokens else None
@@ -40,7 +43,7 @@ def read(keys: Sequence[str], mode: wire.Mode, tokens: Tokens | None, deadline: 
             else:
                 next_tokens.append(outcome.token)
                 try:
-                    rows.append(parse_row(key, outcome.text, outcome.tables) if outcome.status == wire.FOUND else None)
+                    rows.append(parse(key, outcome.text, outcome.tables) if outcome.status == wire.FOUND else None)
                 except FreshetError as error:
                     errors.append(error)
 

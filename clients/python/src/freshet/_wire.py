@@ -17,12 +17,14 @@ CLOCK: Final = 10
 TYPES: Final = 11
 HOLDING: Final = 13
 
-Mode = Literal[0, 1, 2, 3, 4]
+Mode = Literal[0, 1, 2, 3, 4, 5, 6]
 BOUNDED: Final = 0
 SESSION: Final = 1
 STRICT: Final = 2
 SHARD_OF: Final = 3
 JOIN: Final = 4
+CAUSAL: Final = 5
+SNAPSHOT: Final = 6
 
 FOUND: Final = 0
 ABSENT: Final = 1
@@ -32,6 +34,10 @@ INVALID: Final = 4
 LOST: Final = 5
 
 MAX_KEY_BYTES: Final = 1024
+MAX_SNAPSHOT_BYTES: Final = 32_000
+"""With the longest token, keys of this many bytes fit in one frame."""
+SEPARATOR: Final = b"\0"
+"""It stands between the keys of a snapshot, and between its rows."""
 _MAX_FRAME_BYTES: Final = (4 << 20) + (128 << 10)
 _HAS_LOT: Final = 0x40
 _HAS_CLIENT: Final = 0x20
