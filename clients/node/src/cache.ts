@@ -5,11 +5,13 @@ import { FreshetError } from "./errors.js";
 import { fetchInSession, type Middleware, middleware } from "./http.js";
 import { splitAddress } from "./link.js";
 import { wrap } from "./pg.js";
-import { read, shorten, type Terms } from "./reads.js";
+import { checkKey, read, shorten, type Terms } from "./reads.js";
 import type { Row } from "./rows.js";
 import { current, type Session, sessionOf } from "./session.js";
 import { readSnapshot } from "./snapshot.js";
 import { Tokens } from "./tokens.js";
+import type { Update } from "./watch.js";
+import { closedError, Watcher } from "./watcher.js";
 import { Mode } from "./wire.js";
 
 export interface Options extends ClusterOptions {
@@ -48,6 +50,9 @@ const badTimeout = () => new FreshetError("invalid", "timeoutMs must be a positi
  * the session's own writes. It fails only with a FreshetError.
  */
 export class Cache {
+  private watcher: Watcher | undefined;
+  private closed = false;
+
   /** @internal */
   constructor(
     private readonly dispatcher: Dispatcher,
@@ -90,6 +95,19 @@ export class Cache {
     return rows as T[];
   }
 
+  /**
+   * Yields a key's row or list now, and after each change. Within 2 s of a write, it has yielded that or a newer one, or the error `not_current`.
+   * It may skip states. It begins from the caller's session, and ends quietly when the signal aborts.
+   */
+  watch<T = Row>(key: string, { signal }: { signal?: AbortSignal | undefined } = {}): AsyncGenerator<Update<T>, void, undefined> {
+    checkKey(key);
+    if (this.closed) throw closedError(key);
+    const tokens = current.getStore();
+    // Otherwise its sockets and timers would keep this caller's session.
+    this.watcher ??= current.run(undefined, () => new Watcher(this.dispatcher.cluster));
+    return this.watcher.follow(key, tokens, signal, this.grown) as AsyncGenerator<Update<T>, void, undefined>;
+  }
+
   /** Returns the number of the shard that owns a key: write its row there. It asks a node, and follows a move within 2 s. */
   async shardOf(key: string, options?: Pick<ReadOptions, "timeoutMs">): Promise<number> {
     const terms = this.terms(options, 0);
@@ -114,10 +132,7 @@ export class Cache {
 
   /** Makes a Pool or a Client of node-postgres tell each session of its writes, and returns the same object. */
   wrap<T extends { query: unknown; connect: unknown }>(poolOrClient: T): T {
-    const grown = (tokens: Tokens) => {
-      if (tokens.isLong) void shorten(this.dispatcher, tokens, performance.now() + this.timeoutMs);
-    };
-    wrap(poolOrClient, { timeoutMs: this.timeoutMs, onNoToken: this.onNoToken, grown });
+    wrap(poolOrClient, { timeoutMs: this.timeoutMs, onNoToken: this.onNoToken, grown: this.grown });
     return poolOrClient;
   }
 
@@ -131,10 +146,16 @@ export class Cache {
     return fetchInSession(input, init);
   }
 
-  /** Fails the waiting reads, and closes all connections. */
+  /** Fails the waiting reads and the watches, and closes all connections. */
   close(): void {
+    this.closed = true;
     this.dispatcher.close();
+    this.watcher?.close();
   }
+
+  private readonly grown = (tokens: Tokens) => {
+    if (tokens.isLong) void shorten(this.dispatcher, tokens, performance.now() + this.timeoutMs);
+  };
 
   /** Returns an error if the options are wrong. */
   private terms(options: ReadOptions | undefined, lot: number): Terms | FreshetError {

@@ -6,6 +6,8 @@ import { type Get, type Holding, holds } from "./wire.js";
 
 /** How long connecting waits for the other nodes, once one has answered. */
 const COMPANY_MS = 200;
+const UPKEEP_MS = 100;
+const PING_EVERY_UPKEEPS = 3;
 const FIRST_REDIAL_MS = 50;
 const LAST_REDIAL_MS = 1000;
 /** A node that was removed while it was frozen may yet wake, so its clock is remembered. */
@@ -44,6 +46,7 @@ export class Cluster<Call extends Get> {
   /** The latest holding, which names the cluster, and says where to look when every node is gone. */
   private latest: Holding | undefined;
   private dialEnded: (() => void) | undefined;
+  private upkeep: NodeJS.Timeout | undefined;
   private open = true;
 
   constructor(
@@ -57,7 +60,7 @@ export class Cluster<Call extends Get> {
     await new Promise<void>((resolve) => {
       this.dialEnded = () => {
         if (this.nodes.length > 0) impatience ??= setTimeout(resolve, COMPANY_MS);
-        if ([...this.addresses.values()].filter(({ link }) => link).length === this.nodes.length) resolve();
+        if (!this.dialing) resolve();
       };
       this.dial(performance.now());
     });
@@ -67,6 +70,33 @@ export class Cluster<Call extends Get> {
     if (this.nodes.length === 0 || errors.some((error) => error instanceof Stranger)) {
       throw new FreshetError(errors.some((error) => error instanceof Rejection) ? "invalid" : "unavailable", this.trouble());
     }
+  }
+
+  /** Redials, and pings each node, which keeps its health and its clock known while nobody reads. */
+  keepUp(): void {
+    let upkeeps = 0;
+    const keepUp = (now: number) => {
+      this.dial(now);
+      const pinging = ++upkeeps % PING_EVERY_UPKEEPS === 0;
+      for (const { link } of this.nodes) {
+        link.judge(now);
+        if (pinging) link.ping(now);
+      }
+    };
+    this.upkeep = setInterval(() => setImmediate(keepUp, performance.now()), UPKEEP_MS).unref();
+  }
+
+  /** Opens other connections to the same cluster. */
+  another<Other extends Get>(events: Omit<LinkEvents<Other>, "held">): Cluster<Other> {
+    const other = new Cluster(this.options, events);
+    other.latest = this.latest;
+    other.dial(performance.now());
+    other.keepUp();
+    return other;
+  }
+
+  get dialing(): boolean {
+    return [...this.addresses.values()].filter(({ link }) => link).length > this.nodes.length;
   }
 
   /** Says what is wrong with the addresses that have no node. */
@@ -107,6 +137,7 @@ export class Cluster<Call extends Get> {
 
   close(): void {
     this.open = false;
+    clearInterval(this.upkeep);
     for (const { link } of this.addresses.values()) link?.close(new Error("the cache is closed"));
   }
 

@@ -9,8 +9,6 @@ import type { ColumnType } from "./rows.js";
 import { type Answer, type Get, Mode, slotFor, Status } from "./wire.js";
 
 const SWEEP_MS = 2;
-const UPKEEP_MS = 100;
-const PING_EVERY_UPKEEPS = 3;
 const MAX_WAITING = 1 << 17;
 /** A read that a node has held for this long beyond its patience is worth asking of another. */
 const HELD_MS = 2;
@@ -55,13 +53,12 @@ class Call implements Get {
 }
 
 export class Dispatcher {
-  private readonly cluster: Cluster<Call>;
+  readonly cluster: Cluster<Call>;
   /** Calls that no node has. Each sweep tries them again. */
   private parked: Call[] = [];
   private waiting = 0;
   private budget = MAX_BUDGET;
   private sweeping: NodeJS.Timeout | undefined;
-  private upkeep: NodeJS.Timeout | undefined;
   private closed = false;
 
   constructor(options: ClusterOptions) {
@@ -80,21 +77,11 @@ export class Dispatcher {
       this.close();
       throw error;
     }
-    let upkeeps = 0;
-    const keepUp = (now: number) => {
-      this.cluster.dial(now);
-      const pinging = ++upkeeps % PING_EVERY_UPKEEPS === 0;
-      for (const { link } of this.cluster.nodes) {
-        link.judge(now);
-        if (pinging) link.ping(now);
-      }
-    };
-    this.upkeep = setInterval(() => setImmediate(keepUp, performance.now()), UPKEEP_MS).unref();
+    this.cluster.keepUp();
   }
 
   close(): void {
     this.closed = true;
-    clearInterval(this.upkeep);
     this.cluster.close();
     for (const call of this.parked.splice(0)) this.place(call, 0);
   }

@@ -5,6 +5,8 @@ const codes = {
   unavailable: { retryable: true, status: 503 },
   /** This process has too many reads waiting. */
   overloaded: { retryable: true, status: 503 },
+  /** A watch cannot be sure that its last row is within the 2 s bound. It goes on, and gives the row again once it is. */
+  not_current: { retryable: true, status: 503 },
   /** The key, table, row or an option cannot be served. The message says what to change. */
   invalid: { retryable: false, status: 500 },
   /** A failover or a restore may have undone any of the session's recent writes. Its later reads give the rows that survived. */

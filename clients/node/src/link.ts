@@ -68,6 +68,8 @@ export class Link<Call extends Get> {
   /** Another node has answered one of its reads during this silence, so neither this process nor its network is to blame. */
   overtaken = false;
   readonly probation = new Probation();
+  /** Takes the body of each reply to a call on the watches. */
+  changed: ((body: Buffer) => void) | undefined;
 
   private readonly socket: net.Socket;
   private readonly outbox: Outbox;
@@ -124,6 +126,17 @@ export class Link<Call extends Get> {
     this.pingedAt = now;
   }
 
+  /** Sends a call on the connection's watches. Its reply is not owed at once. */
+  watch(entries: Buffer): void {
+    if (this.outbox.empty) setImmediate(this.flush);
+    this.outbox.watch(entries);
+  }
+
+  /** When the lease in the reply at hand ends, by this process's clock. */
+  leaseEnd(sentAt: number, leaseMs: number): number {
+    return sentAt + this.skew.left(this.arrival(sentAt), leaseMs);
+  }
+
   /** Judges the node's silence up to a time. The socket must have been polled since, or our own stall would count against the node. */
   judge(polledAfter: number): void {
     const quiet = polledAfter - this.quietSince;
@@ -149,7 +162,7 @@ export class Link<Call extends Get> {
   private readonly flush = () => {
     if (!this.open) return;
     this.socket.write(this.outbox.take());
-    if (this.quietSince === Infinity) this.quietSince = performance.now();
+    if (this.quietSince === Infinity && this.owed > 0) this.quietSince = performance.now();
   };
 
   private receive(data: Buffer): boolean {
@@ -213,6 +226,8 @@ export class Link<Call extends Get> {
       case Kind.Holding:
         clearTimeout(this.dialing);
         return this.events.held(this, parseHolding(data.toString("utf8", start, end)));
+      case Kind.Changes:
+        return this.changed?.(data.subarray(start, end));
       case Kind.Drain:
         this.draining = true;
         return;
@@ -229,6 +244,11 @@ export class Link<Call extends Get> {
   /** Notes a request's first reply, and returns when the request arrived, by the node's clock. */
   private replied(sentAt: number): number {
     this.owed--;
+    return this.arrival(sentAt);
+  }
+
+  /** Compares the node's clock with ours, by the request whose reply is at hand. */
+  private arrival(sentAt: number): number {
     if (this.wallMs === undefined) this.skew.sample(sentAt, this.arrived);
     else this.skew.meet(sentAt, this.arrived, Date.now() - (performance.now() - sentAt) - this.wallMs);
     this.wallMs = undefined;

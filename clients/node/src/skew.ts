@@ -45,6 +45,11 @@ export class Skew {
 
   /** Whether an answer may be too old, though the node gave it so much freshness as of the request's arrival. */
   doubts(arrived: number, freshMs: number): boolean {
-    return freshMs < this.lostMs && arrived + freshMs - BOUND_MS < this.wokeAt;
+    return this.left(arrived, freshMs) < 0;
+  }
+
+  /** How much of that freshness is real. */
+  left(arrived: number, freshMs: number): number {
+    return arrived + freshMs - BOUND_MS < this.wokeAt ? freshMs - this.lostMs : freshMs;
   }
 }

@@ -1,8 +1,8 @@
 // The binary protocol's bytes, as docs/protocol.md describes them.
 
-export const enum Kind { Get = 1, Answer = 2, Pending = 3, Ping = 6, Pong = 7, Drain = 9, Clock = 10, Types = 11, Holding = 13 }
+export const enum Kind { Get = 1, Answer = 2, Pending = 3, Ping = 6, Pong = 7, Drain = 9, Clock = 10, Types = 11, Holding = 13, Watch = 20, Changes = 21 }
 export const enum Mode { Bounded, Session, Strict, ShardOf, Join, Causal, Snapshot }
-export const enum Status { Found, Absent, Refused, Elsewhere, Invalid, Lost }
+export const enum Status { Found, Absent, Refused, Elsewhere, Invalid, Lost, Unchanged }
 
 /** It stands between the keys of a snapshot, and between its rows. */
 export const SEPARATOR = "\0";
@@ -81,6 +81,12 @@ export class Outbox {
   ping(): void {
     this.reserve(LENGTH_BYTES + 1);
     this.finish(Kind.Ping, this.end + LENGTH_BYTES + 1);
+  }
+
+  watch(entries: Buffer): void {
+    const buffer = this.reserve(LENGTH_BYTES + 1 + entries.length);
+    const body = this.end + LENGTH_BYTES + 1;
+    this.finish(Kind.Watch, body + entries.copy(buffer, body));
   }
 
   take(): Buffer {

@@ -1,19 +1,10 @@
 import assert from "node:assert/strict";
 import net from "node:net";
-import { test, type TestContext } from "node:test";
+import { test } from "node:test";
 import { connect } from "../src/index.js";
 import { Mode, Status } from "../src/wire.js";
-import { FakeNode } from "./fake.js";
+import { FakeNode, pair } from "./fake.js";
 import { eventually, PATIENCE_MS } from "./sandbox.js";
-
-/** Two nodes, of which the cache prefers the first. */
-async function pair(t: TestContext) {
-  const [near, far] = [await new FakeNode("near").start(t), await new FakeNode("far").start(t)];
-  const cache = await connect({ addrs: [far.addr, near.addr], zone: "near", timeoutMs: PATIENCE_MS });
-  t.after(() => cache.close());
-  await eventually("the near node answers", async () => (await cache.get("t:1"))?.from === "near");
-  return { near, far, cache };
-}
 
 const troubles: Record<string, (node: FakeNode) => void> = {
   "is frozen": (node) => (node.frozen = true),

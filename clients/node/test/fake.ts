@@ -1,7 +1,9 @@
 import { once } from "node:events";
 import net from "node:net";
 import type { TestContext } from "node:test";
+import { connect } from "../src/index.js";
 import { Inbox, Kind, Mode, Status } from "../src/wire.js";
+import { eventually, PATIENCE_MS } from "./sandbox.js";
 
 export interface Asked {
   mode: Mode;
@@ -21,6 +23,9 @@ function frame(kind: Kind, ...pieces: (Buffer | string)[]): Buffer {
 export class FakeNode {
   readonly asked: Asked[] = [];
   reply: (asked: Asked) => Reply = () => ({ status: Status.Found, text: JSON.stringify({ from: this.zone }) });
+  /** The events that each new watch gets, in one reply. */
+  events = [Status.Found];
+  leaseMs = 1400;
   lastWasBackground = false;
   frozen = false;
   /** How late it replies, and how often it has been late. */
@@ -57,6 +62,7 @@ export class FakeNode {
       clock.writeBigInt64LE(BigInt(Math.round((performance.now() + 1e6 - this.lostMs) * 1e6)));
       if (first) clock.writeBigInt64LE(BigInt(Date.now()) * 1_000_000n, 8);
       first = false;
+      if (kind === Kind.Watch) return void setTimeout((reply) => socket.write(reply), 20, Buffer.concat([frame(Kind.Clock, clock), this.changes(data.subarray(start, end))]));
       const reply = Buffer.concat([frame(Kind.Clock, clock), kind === Kind.Ping ? frame(Kind.Pong) : this.answer(data.subarray(start, end))]);
       if (this.delayMs === 0) return void socket.write(reply);
       this.delays++;
@@ -68,6 +74,17 @@ export class FakeNode {
       socket.write(Buffer.concat([Buffer.from("+OK read\r\n"), frame(Kind.Holding, JSON.stringify(holding))]));
       socket.on("data", (data) => inbox.push(data));
     });
+  }
+
+  private changes(call: Buffer): Buffer {
+    const text = JSON.stringify({ from: this.zone });
+    const events: Buffer[] = [];
+    for (let at = 0; at < call.length; at += call[at] ? 5 : 25 + call.readUInt16LE(at + 5) + call.readUInt16LE(at + 7)) {
+      for (const status of call[at] ? [] : this.events) {
+        events.push(call.subarray(at + 1, at + 5), Buffer.of(status, 0, 0, text.length, 0, 0, 0), Buffer.alloc(16, 1), Buffer.from(text));
+      }
+    }
+    return frame(Kind.Changes, Buffer.of(this.leaseMs & 255, this.leaseMs >> 8), ...events);
   }
 
   private answer(get: Buffer): Buffer {
@@ -85,4 +102,13 @@ export class FakeNode {
     head.writeUInt16LE(token.length, 7);
     return frame(Kind.Answer, head, token, text);
   }
+}
+
+/** Two nodes, of which the cache prefers the first. */
+export async function pair(t: TestContext) {
+  const [near, far] = [await new FakeNode("near").start(t), await new FakeNode("far").start(t)];
+  const cache = await connect({ addrs: [far.addr, near.addr], zone: "near", timeoutMs: PATIENCE_MS });
+  t.after(() => cache.close());
+  await eventually("the near node answers", async () => (await cache.get("t:1"))?.from === "near");
+  return { near, far, cache };
 }

@@ -31,9 +31,7 @@ for (const copies of ["2", "all"]) {
     const goOn = (until = rounds + 100) => Promise.race([users, eventually("the users go on", () => rounds > until)]);
 
     await goOn();
-    const { pid } = box.info.nodes[0]!;
-    process.kill(pid, "SIGSTOP");
-    await goOn().finally(() => process.kill(pid, "SIGCONT"));
+    await box.whileFrozen([0], goOn);
     await goOn();
     await box.fault("{do: node_kill, node: 0}");
     await goOn();
@@ -51,12 +49,8 @@ test("a write that a failover undoes is reported once", async (t) => {
   const box = await sandbox(t, "--nodes", "1", "--async", "--replicas", "1");
   const cache = await box.connect();
   const pool = cache.wrap(box.pool());
-  const replica = box.pool({ connectionString: box.info.shards[0]?.members.find(({ role }) => role === "replica")?.dsn });
   await pool.query(PUT, [1, "kept"]);
-  await eventually("the replica has the row", async () => (await replica.query("TABLE trips")).rowCount === 1);
-  await replica.query("ALTER SYSTEM SET primary_conninfo = ''");
-  await replica.query("SELECT pg_reload_conf()");
-  await eventually("the replica is cut off", async () => (await replica.query("TABLE pg_stat_wal_receiver")).rowCount === 0);
+  await box.cutOffReplica("TABLE trips");
 
   await cache.session(async () => {
     await pool.query(PUT, [1, "undone"]);

@@ -116,6 +116,21 @@ export class Sandbox {
     return this.begin("stream_delay", "shards: [0], delay_s: 1");
   }
 
+  /** Stops the first shard's replication, once a query finds a row on its replica. A failover then undoes later writes. */
+  async cutOffReplica(query: string): Promise<void> {
+    const replica = this.pool({ connectionString: this.info.shards[0]?.members.find(({ role }) => role === "replica")?.dsn });
+    await eventually("the replica has the row", async () => (await replica.query(query)).rowCount === 1);
+    await replica.query("ALTER SYSTEM SET primary_conninfo = ''");
+    await replica.query("SELECT pg_reload_conf()");
+    await eventually("the replica is cut off", async () => (await replica.query("TABLE pg_stat_wal_receiver")).rowCount === 0);
+  }
+
+  async whileFrozen(nodes: number[], work: () => Promise<unknown>): Promise<void> {
+    const pids = nodes.map((node) => this.info.nodes[node]!.pid);
+    for (const pid of pids) process.kill(pid, "SIGSTOP");
+    await work().finally(() => pids.forEach((pid) => process.kill(pid, "SIGCONT")));
+  }
+
   defer(cleanup: () => unknown): void {
     this.cleanups.unshift(cleanup);
   }

@@ -72,9 +72,7 @@ test("no snapshot is torn, and no causal read goes back, while the nearest node 
   const goOn = (until = newest + 200) => Promise.race([users, eventually("the readers go on", () => newest > until || !going)]);
 
   await goOn();
-  const { pid } = box.info.nodes[0]!;
-  process.kill(pid, "SIGSTOP");
-  await goOn().finally(() => process.kill(pid, "SIGCONT"));
+  await box.whileFrozen([0], goOn);
   await goOn();
   await box.fault("{do: node_kill, node: 0}");
   await goOn();

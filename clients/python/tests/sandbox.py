@@ -118,6 +118,14 @@ class Sandbox(ExitStack):
     def fault(self, yaml: str) -> None:
         subprocess.run([FRESHET, "sandbox", "fault", "--dir", self.dir, yaml], check=True, capture_output=True)
 
+    def cut_off_replica(self, query: str) -> None:
+        """Stops replication, once a query finds a row on the replica. A failover then undoes later writes."""
+        replica = self.db(role="replica")
+        eventually("the replica has the row", lambda: replica.execute(query).rowcount == 1)
+        replica.execute("ALTER SYSTEM SET primary_conninfo = ''")
+        replica.execute("SELECT pg_reload_conf()")
+        eventually("the replica is cut off", lambda: replica.execute("TABLE pg_stat_wal_receiver").rowcount == 0)
+
     @contextmanager
     def frozen_node(self, number: int) -> Iterator[None]:
         pid = self.info["nodes"][number]["pid"]

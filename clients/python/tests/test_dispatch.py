@@ -33,6 +33,8 @@ class FakeNode:
     def __init__(self, zone: str) -> None:
         self.zone = zone
         self.reply: Reply = wire.FOUND
+        self.events: list[int] = [wire.FOUND]
+        """The events that each new watch gets, in one reply."""
         self.delay = 0.0
         self.delays = 0
         """How often it has replied late."""
@@ -72,10 +74,24 @@ class FakeNode:
                 clocks = [self.clock(), *([time.time_ns()] if wall else [])]
                 wall = False
                 clock = frame(wire.CLOCK, struct.pack(f"<{len(clocks)}q", *clocks))
-                replies = [frame(wire.PONG) if kind == wire.PING else self._answer(body) for kind, body in frames]
+                replies = [self._reply(kind, body) for kind, body in frames]
                 self.delays += self.delay > 0
                 time.sleep(self.delay)
                 connection.sendall(clock + b"".join(replies))
+
+    def _reply(self, kind: int, body: bytes) -> bytes:
+        if kind == wire.WATCH:
+            return self._changes(body)
+        return frame(wire.PONG) if kind == wire.PING else self._answer(body)
+
+    def _changes(self, call: bytes) -> bytes:
+        time.sleep(0.02)
+        text, events = json.dumps({"from": self.zone}).encode(), b""
+        while call:
+            for status in [] if call[0] else self.events:
+                events += call[1:5] + struct.pack("<BHI16s", status, 0, len(text), b"digest") + text
+            call = call[5 if call[0] else 25 + sum(struct.unpack_from("<HH", call, 5)) :]
+        return frame(wire.CHANGES, struct.pack("<H", 1400) + events)
 
     def _answer(self, get: bytes) -> bytes:
         self.last_get = get

@@ -53,12 +53,9 @@ def test_sessions_see_their_writes_while_the_nearest_node_is_frozen_killed_and_r
 def test_a_write_that_a_failover_undoes_is_reported_once() -> None:
     with Sandbox("--shards", "1", "--nodes", "1", "--async", "--replicas", "1") as box:
         cache = box.connect()
-        db, replica = cache.wrap(box.db()), box.db(role="replica")
+        db = cache.wrap(box.db())
         db.execute(PUT, [1, "kept"])
-        eventually("the replica has the row", lambda: replica.execute("TABLE trips").rowcount == 1)
-        replica.execute("ALTER SYSTEM SET primary_conninfo = ''")
-        replica.execute("SELECT pg_reload_conf()")
-        eventually("the replica is cut off", lambda: replica.execute("TABLE pg_stat_wal_receiver").rowcount == 0)
+        box.cut_off_replica("TABLE trips")
 
         with cache.session() as session:
             db.execute(PUT, [1, "undone"])

@@ -5,6 +5,7 @@ from ._errors import (
     ClosedError,
     FreshetError,
     InvalidError,
+    NotCurrentError,
     OverloadedError,
     RefusedError,
     UnavailableError,
@@ -13,18 +14,23 @@ from ._errors import (
 from ._http import Outgoing
 from ._rows import Row, key
 from ._session import Session
+from ._watch import Watch
+from ._watched import Update
 
 __all__ = [
     "Cache",
     "ClosedError",
     "FreshetError",
     "InvalidError",
+    "NotCurrentError",
     "Outgoing",
     "OverloadedError",
     "RefusedError",
     "Row",
     "Session",
     "UnavailableError",
+    "Update",
+    "Watch",
     "WriteLostError",
     "connect",
     "key",

@@ -15,6 +15,8 @@ from ._session import Session, entered
 from ._snapshot import read_snapshot
 from ._tokens import Tokens, current
 from ._waiting import Engine
+from ._watch import Watch
+from ._watcher import Watcher
 
 T = TypeVar("T")
 
@@ -79,6 +81,7 @@ class Cache:
         self._closed = False
         self._engines: dict[int, Engine] = {}
         """By process id. Some servers fork without running Python's hooks, so each read looks its own up."""
+        self._watchers: dict[int, Watcher] = {}
 
     def get(self, key: str, *, strict: bool = False, causal: bool = False, timeout: float | None = None) -> Row | None:
         """Returns a key's row, or None if there is none."""
@@ -122,6 +125,15 @@ class Cache:
         """Is get_list for asyncio."""
         return _list(key, (await self._arun(self._read((key,), strict, causal, timeout)))[0])
 
+    def watch(self, key: str) -> Watch:
+        """Yields a key's row or list now, and after each change, to `for` or `async for`. It may skip states.
+
+        Within 2 s of a write, it has yielded that or a newer one, or a NotCurrentError. It begins from the caller's
+        session.
+        """
+        watcher = self._watchers.get(os.getpid()) or self._start_watcher()
+        return Watch(watcher, key, current.get(), self._shorten_later)
+
     def shard_of(self, key: str, *, timeout: float | None = None) -> int:
         """Returns the number of the shard to write a key's row to. It asks a node, and follows a move within 2 s."""
         return int(self._run(read((key,), wire.SHARD_OF, None, self._deadline(timeout)))[0])
@@ -159,10 +171,12 @@ class Cache:
         return target
 
     def close(self) -> None:
-        """Fails the waiting reads, and closes this process's connections."""
+        """Fails the waiting reads and the watches, and closes this process's connections."""
         self._closed = True
         if engine := self._engines.get(os.getpid()):
             engine.close()
+        if watcher := self._watchers.get(os.getpid()):
+            watcher.engine.close()
 
     def __enter__(self) -> "Cache":
         return self
@@ -212,8 +226,24 @@ class Cache:
         engine.start(wait=wait)
         return engine
 
+    def _start_watcher(self) -> Watcher:
+        pid, new = os.getpid(), Watcher(Engine(self._options))
+        cluster = new.engine.dispatcher.cluster
+        readers = (self._engines.get(pid) or self._start()).dispatcher
+        with readers.lock:
+            if self._closed:
+                raise ClosedError("the cache has been closed")
+            watcher = self._watchers.setdefault(pid, new)
+            if watcher is not new:
+                return watcher
+            for parent in self._watchers.keys() - {pid}:
+                cluster.inherit(self._watchers.pop(parent).engine.dispatcher.cluster)
+            cluster.join(readers.cluster)
+        watcher.start()
+        return watcher
+
     def _shorten_later(self, tokens: Tokens) -> None:
-        """A write never waits for a node."""
+        """Neither a write nor a watch waits for this."""
 
         def work() -> None:
             with suppress(FreshetError):

@@ -8,7 +8,6 @@ from contextlib import suppress
 from dataclasses import dataclass
 from random import random
 
-from ._calls import Call
 from ._errors import InvalidError, UnavailableError
 from ._link import Link, Options, RejectionError, dial
 from ._skew import Skew
@@ -61,18 +60,23 @@ class Cluster:
         for link in parent.links:
             link.socket.close()
 
+    def join(self, other: "Cluster") -> None:
+        """Keeps to the same cluster as other connections of this process do."""
+        self._latest = other._latest
+
+    @property
+    def dialing(self) -> bool:
+        return any(address.dialing for address in self._addresses.values())
+
     def await_nodes(self) -> None:
         """Returns once a node has answered and the others have had a moment to."""
-
-        def all_dialed() -> bool:
-            return not any(address.dialing for address in self._addresses.values())
 
         def all_tried() -> bool:
             return all(self._addresses[addr].error for addr in self._options.addrs)
 
         self._dial_ended.wait_for(lambda: self.links or all_tried())
         if self.links:
-            self._dial_ended.wait_for(all_dialed, _COMPANY)
+            self._dial_ended.wait_for(lambda: not self.dialing, _COMPANY)
         errors = [self._addresses[addr].error for addr in self._options.addrs]
         fatal = StrangerError if self.links else RejectionError
         if any(isinstance(error, fatal) for error in errors):
@@ -84,13 +88,12 @@ class Cluster:
         """Says what is wrong with the addresses that have no node."""
         return "; ".join([f"node at {addr}: {each.error}" for addr, each in self._addresses.items() if each.error][:3])
 
-    def choose(self, call: Call, now: float, *, even_silent: bool) -> Link | None:
-        """Picks the healthiest holder of a call's key, and of those the first."""
-        slot = call.slot
+    def choose(self, slot: int | None, tried: tuple[Link, ...], now: float, *, even_silent: bool) -> Link | None:
+        """Picks the healthiest holder of a slot, and of those the first. With no slot, any node will do."""
         best = None
         for link in self.links:
             holds = slot is None or link.holding.ranges[slot >> 7] >> (slot >> 4 & 7) & 1
-            if not holds or link in call.tried:
+            if not holds or link in tried:
                 continue
             if link.silent:
                 best = best or (link if even_silent else None)

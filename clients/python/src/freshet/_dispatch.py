@@ -127,7 +127,7 @@ class Dispatcher:
             self._parked.append(call)
 
     def _send(self, call: Call, now: float, *, even_silent: bool = False) -> bool:
-        link = self.cluster.choose(call, now, even_silent=even_silent)
+        link = self.cluster.choose(call.slot, call.tried, now, even_silent=even_silent)
         if link is None:
             return False
         call.awaited += 1

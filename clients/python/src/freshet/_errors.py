@@ -38,6 +38,13 @@ class OverloadedError(FreshetError):
     retryable = True
 
 
+class NotCurrentError(FreshetError):
+    """A watch cannot be sure that its last row is within the 2 s bound. It goes on, and gives the row once it is."""
+
+    code = "not_current"
+    retryable = True
+
+
 class InvalidError(FreshetError):
     """The key, table, row or an option cannot be served. The reason says what to change."""
 

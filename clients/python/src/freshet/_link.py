@@ -4,6 +4,7 @@ import re
 import socket
 import ssl
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from math import inf
 from typing import Protocol
@@ -110,6 +111,9 @@ class Link:
         self.overtaken = False
         """Another node has answered one of its reads during this silence, so this process is not to blame."""
         self.probation = Probation()
+        self.draining = False
+        self.changed: Callable[[bytes], None] | None = None
+        """Takes the body of each reply to a call on the watches."""
         self.stalls = 0
         """How many more of the reads that this node held or refused another node has answered."""
 
@@ -159,6 +163,10 @@ class Link:
         if suspect and quiet > _LAPSE * self.patience:
             self.probation.impose(polled_after)
 
+    def lease_end(self, sent_at: float, lease: float) -> float:
+        """When the lease in the reply at hand ends, by this process's clock."""
+        return sent_at + self.skew.left(self._arrival(sent_at), lease)
+
     def flush(self) -> None:
         """Writes as much of the outbox as the socket takes."""
         try:
@@ -166,7 +174,7 @@ class Link:
                 del self.outbox[: self.socket.send(self.outbox)]
         except _NOT_READY:
             pass
-        if self.quiet_since == inf:
+        if self.quiet_since == inf and self._owed:
             self.quiet_since = time.monotonic()
 
     def receive(self, events: Events, now: float) -> None:
@@ -226,11 +234,17 @@ class Link:
         elif kind == wire.HOLDING:
             events.held(self, wire.parse_holding(body))
         elif kind == wire.DRAIN:
-            self.probation.until = inf
+            self.draining, self.probation.until = True, inf
+        elif kind == wire.CHANGES and self.changed:
+            self.changed(body)
 
     def _replied(self, sent_at: float) -> float:
         """Notes a request's first reply, and returns when the request arrived, by the node's clock."""
         self._owed -= 1
+        return self._arrival(sent_at)
+
+    def _arrival(self, sent_at: float) -> float:
+        """Compares the node's clock with ours, by the request whose reply is at hand."""
         if self._wall is None:
             self.skew.sample(sent_at, self._arrived)
         else:

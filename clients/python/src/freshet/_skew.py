@@ -46,4 +46,8 @@ class Skew:
 
     def doubts(self, arrived: float, fresh: float) -> bool:
         """Whether an answer may be too old, though the node gave it so much freshness as of the request's arrival."""
-        return fresh < self._lost and arrived + fresh - _BOUND < self._woke_at
+        return fresh < self._lost and self.left(arrived, fresh) < 0
+
+    def left(self, arrived: float, fresh: float) -> float:
+        """How much of that freshness is real."""
+        return fresh - self._lost if arrived + fresh - _BOUND < self._woke_at else fresh

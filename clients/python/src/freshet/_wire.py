@@ -16,6 +16,8 @@ DRAIN: Final = 9
 CLOCK: Final = 10
 TYPES: Final = 11
 HOLDING: Final = 13
+WATCH: Final = 20
+CHANGES: Final = 21
 
 Mode = Literal[0, 1, 2, 3, 4, 5, 6]
 BOUNDED: Final = 0
@@ -32,6 +34,7 @@ REFUSED: Final = 2
 ELSEWHERE: Final = 3
 INVALID: Final = 4
 LOST: Final = 5
+UNCHANGED: Final = 6
 
 MAX_KEY_BYTES: Final = 1024
 MAX_SNAPSHOT_BYTES: Final = 32_000
@@ -47,13 +50,13 @@ _LENGTH_BYTES: Final = 4
 _FIXED_BYTES: Final = 9
 """Gets and answers start with an id, a code, milliseconds and a length."""
 
-_frame_head = Struct("<IB")
+frame_head = Struct("<IB")
 _pack_get = Struct("<IBIBHH").pack
 _unpack_answer = Struct("<IBHH").unpack_from
 unpack_id = Struct("<I").unpack_from
 unpack_nanoseconds = Struct("<q").unpack_from
 
-PING_FRAME: Final = _frame_head.pack(1, PING)
+PING_FRAME: Final = frame_head.pack(1, PING)
 
 
 class Holding(NamedTuple):
@@ -120,7 +123,7 @@ class Inbox:
         while start < size:
             end = body = start + _LENGTH_BYTES + 1
             if body <= size:
-                length, kind = _frame_head.unpack_from(data, start)
+                length, kind = frame_head.unpack_from(data, start)
                 if not 0 < length <= _MAX_FRAME_BYTES:
                     raise ValueError(f"a frame cannot have {length} bytes")
                 end += length - 1

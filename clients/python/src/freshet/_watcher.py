@@ -1,0 +1,221 @@
+"""Keeps each watch on a node that holds its key.
+
+A watch is current only while that node's lease runs, by this process's clock, so silence expires.
+"""
+
+import threading
+from collections import deque
+from dataclasses import dataclass
+from functools import partial
+from math import inf
+from time import monotonic
+
+from . import _wire as wire
+from ._errors import ClosedError, InvalidError, RefusedError
+from ._link import Link
+from ._rows import parse_row
+from ._waiting import Engine
+from ._watch_wire import MAX_CALL_BYTES, Event, add_entry, parse_changes, remove_entry
+from ._watched import Lease, Watched
+
+_TICK = 0.05
+"""A node takes 150 ms off each lease for the lateness of this timer."""
+_RETRY = 0.1
+_HANG_UP = 1.5
+"""A node replies to a call within about 0.5 s."""
+_COMPANY = 0.2
+"""How long the first watches wait for all nodes to answer, so that they go to the nearest."""
+
+
+@dataclass(eq=False)
+class Seat:
+    """Where a watch is."""
+
+    watched: Watched
+    set: "_Set | None" = None
+    id: int = 0
+    tried: tuple[Link, ...] = ()
+    """The nodes that have turned it away."""
+    retry_at: float = 0.0
+
+
+class _Set:
+    """The watches on one connection."""
+
+    def __init__(self, link: Link) -> None:
+        self.link = link
+        self.seats: dict[int, Seat] = {}
+        self.lease = Lease(-inf)
+        self.calls: deque[float] = deque()
+        """When each unanswered call was sent."""
+        self._entries: deque[bytes] = deque()
+        self._last_id = 0
+
+    def add(self, seat: Seat) -> None:
+        self._last_id = (self._last_id + 1) & 0xFFFFFFFF
+        seat.set, seat.id, self.seats[self._last_id] = self, self._last_id, seat
+        self._entries.append(add_entry(seat.id, seat.watched.key_bytes, seat.watched.token, seat.watched.digest))
+        self.call()
+
+    def remove(self, seat: Seat) -> None:
+        seat.set = None
+        del self.seats[seat.id]
+        self._entries.append(remove_entry(seat.id))
+
+    def call(self) -> None:
+        """Keeps one call waiting at the node. A second only brings entries, and a node allows no third."""
+        while len(self.calls) < (2 if self._entries else 1):
+            body = bytearray()
+            while self._entries and len(body) + len(self._entries[0]) <= MAX_CALL_BYTES:
+                body += self._entries.popleft()
+            self.calls.append(monotonic())
+            self.link.outbox += wire.frame_head.pack(1 + len(body), wire.WATCH) + body
+
+    def review(self, now: float) -> None:
+        for seat in self.seats.values():
+            seat.watched.review(now)
+
+
+class Watcher:
+    """One process's watches. They have a thread and connections of their own, so that no read waits behind them."""
+
+    def __init__(self, engine: Engine) -> None:
+        self.engine = engine
+        self.lock = engine.dispatcher.lock
+        self._cluster = engine.dispatcher.cluster
+        self._sets: dict[Link, _Set] = {}
+        self._unseated: set[Seat] = set()
+        self._uncovered: set[Seat] = set()
+        """The watches that have a seat, but that their set's lease does not cover."""
+        self._leaving: deque[Seat] = deque()
+        self._began = monotonic()
+        self._running = True
+
+    def start(self) -> None:
+        self.engine.start(wait=False)
+        threading.Thread(target=self._run, name="freshet-watches", daemon=True).start()
+
+    def enter(self, seat: Seat) -> None:
+        with self.lock:
+            if not self._running:
+                raise ClosedError("the cache has been closed", seat.watched.key)
+            self._place(seat, monotonic())
+            self.engine.dispatcher.flush()
+
+    def leave(self, seat: Seat) -> None:
+        """Takes no lock, since the collector may end a forgotten loop in a thread that holds it."""
+        self._leaving.append(seat)
+
+    def _run(self) -> None:
+        tick_at = 0.0
+        try:
+            while self._cluster.open:
+                polled_after = monotonic()
+                ready = self._cluster.selector.select(max(tick_at - polled_after, 0))
+                with self.lock:
+                    self.engine.dispatcher.turn(ready, polled_after)
+                    if (now := monotonic()) >= tick_at:
+                        self._tick(polled_after, now)
+                        tick_at = now + _TICK
+        finally:  # With this thread gone, nobody would tell a watch that it is not current.
+            self.engine.close()
+            with self.lock:
+                self._running = False
+                for seat in [*self._unseated, *(seat for each in self._sets.values() for seat in each.seats.values())]:
+                    seat.watched.fail(ClosedError("the cache has been closed", seat.watched.key))
+
+    def _tick(self, polled_after: float, now: float) -> None:
+        while self._leaving:
+            seat = self._leaving.popleft()
+            self._vacate(seat)
+            seat.watched.wake()
+        for link, each in list(self._sets.items()):
+            if link.draining:
+                self._cluster.drop(link, ConnectionError("it is stopping"))
+            elif each.calls and polled_after - each.calls[0] > _HANG_UP:
+                self._cluster.drop(link, TimeoutError("it has stopped answering"))
+            if not link.open:
+                for seat in list(self._sets.pop(link).seats.values()):
+                    self._unseat(seat, "no node that holds the key has answered", now)
+            elif now >= each.lease.deadline:
+                each.review(now)
+        for seat in [seat for seat in self._unseated if now >= seat.retry_at]:
+            self._place(seat, now)
+        for seat in (*self._unseated, *self._uncovered):
+            seat.watched.review(now)
+        self.engine.dispatcher.flush()
+
+    def _place(self, seat: Seat, now: float) -> None:
+        gathering = now < self._began + _COMPANY and (self._cluster.dialing or not self._cluster.links)
+        slot = wire.slot_of(seat.watched.key_bytes)
+        link = None if gathering else self._cluster.choose(slot, seat.tried, now, even_silent=True)
+        if link is None:
+            seat.tried = ()
+            self._unseated.add(seat)
+            return
+        if link not in self._sets:
+            self._sets[link] = _Set(link)
+            link.changed = partial(self._changed, self._sets[link])
+        self._unseated.discard(seat)
+        self._uncovered.add(seat)
+        self._sets[link].add(seat)
+
+    def _vacate(self, seat: Seat) -> None:
+        if seat.set:
+            seat.set.remove(seat)
+        self._unseated.discard(seat)
+        self._uncovered.discard(seat)
+
+    def _unseat(self, seat: Seat, reason: str, retry_at: float) -> None:
+        if seat.set:
+            seat.tried += (seat.set.link,)
+        self._vacate(seat)
+        seat.retry_at = retry_at
+        seat.watched.uncover(reason)
+        self._unseated.add(seat)
+
+    def _changed(self, each: _Set, body: bytes) -> None:
+        lease, events = parse_changes(body)
+        sent_at, now = each.calls.popleft(), monotonic()
+        had_lapsed = now >= each.lease.deadline
+        # The events come first, since a watch that they uncover keeps the old deadline.
+        for event in events:
+            if seat := each.seats.get(event.id):
+                self._apply(each, seat, event, now)
+        each.lease.deadline = each.link.lease_end(sent_at, lease)
+        if had_lapsed:
+            each.review(now)
+        each.call()
+
+    def _apply(self, each: _Set, seat: Seat, event: Event, now: float) -> None:
+        watched, status = seat.watched, event.status
+        if status in (wire.FOUND, wire.ABSENT):
+            parse = partial(parse_row, watched.key, event.text if status == wire.FOUND else b"null", each.link.tables)
+            try:
+                if each.link.tables:
+                    parse()
+            except RefusedError as error:  # A column is changing its type.
+                return self._unseat(seat, error.reason, now + _RETRY)
+            except InvalidError:
+                pass  # The user's own parse raises it.
+            watched.digest = event.digest
+            watched.cover(each.lease, event.token, parse)
+        elif status == wire.UNCHANGED:
+            watched.cover(each.lease, event.token)
+        else:
+            return self._apply_trouble(seat, event, now)
+        seat.tried = ()
+        return self._uncovered.discard(seat)
+
+    def _apply_trouble(self, seat: Seat, event: Event, now: float) -> None:
+        reason = event.text.decode(errors="replace")
+        self._uncovered.add(seat)
+        if event.status == wire.REFUSED:
+            seat.watched.uncover(reason)
+        elif event.status == wire.LOST:
+            seat.watched.lose(reason, event.token)
+        elif event.status == wire.ELSEWHERE:
+            self._unseat(seat, reason, now + _RETRY)
+        else:
+            self._vacate(seat)
+            seat.watched.fail(InvalidError(reason, seat.watched.key))

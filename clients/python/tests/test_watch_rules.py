@@ -1,0 +1,58 @@
+"""Watches on scripted nodes."""
+
+import struct
+import time
+from contextlib import suppress
+
+import pytest
+
+import freshet
+from freshet import _wire as wire
+from freshet._skew import Skew
+from freshet._watch_wire import Event, parse_changes
+from sandbox import eventually
+from test_dispatch import Pair, pair
+
+__all__ = ["pair"]
+
+
+def first(cache: freshet.Cache) -> object:
+    """Returns what a new watch says first: its row's zone, or its error's code."""
+    update = next(iter(cache.watch("t:1")))
+    return update.error.code if update.error else update.row["from"]
+
+
+def test_a_watch_goes_to_another_node_when_the_first_turns_it_away(pair: Pair) -> None:
+    eventually("the near node is watched", lambda: first(pair.cache) == "near")
+    pair.near.events = [wire.ELSEWHERE]
+    assert next(update.row for update in pair.cache.watch("t:1") if not update.error) == {"from": "far"}
+
+
+@pytest.mark.parametrize("events", [[], [wire.REFUSED], [wire.FOUND, wire.REFUSED]])
+def test_a_running_lease_does_not_cover_a_watch_whose_last_event_is_no_row(pair: Pair, events: list[int]) -> None:
+    eventually("a lease runs", lambda: first(pair.cache) != "not_current")
+    pair.near.events = pair.far.events = events
+    assert first(pair.cache) == "not_current"
+
+
+def test_a_lease_is_not_taken_from_a_node_whose_clock_stood_still(pair: Pair) -> None:
+    eventually("a lease runs", lambda: first(pair.cache) != "not_current")
+    long_ago = time.monotonic_ns() - 1000 * 10**9
+    pair.near.clock = pair.far.clock = lambda: long_ago
+    assert first(pair.cache) == "not_current"
+
+
+def test_the_time_that_a_node_has_lost_comes_off_a_lease_that_was_proved_before_it_woke() -> None:
+    skew = Skew()
+    skew.meet(1, 5, 0)
+    skew.sample(3, 6)
+    assert (skew.left(6, 1.5), skew.left(7, 1.5)) == (0.5, 1.5)
+
+
+def test_a_changed_byte_gives_an_event_within_the_frame_or_an_error_that_drops_the_link() -> None:
+    body = bytes.fromhex(f"7805 07000000 00 0100 02000000 {'01' * 16} 66 7b7d")
+    assert parse_changes(body) == (1.4, [Event(7, wire.FOUND, b"\1" * 16, "f", b"{}")])
+    for place, byte in (divmod(change, 256) for change in range(len(body) * 256)):
+        with suppress(ValueError, struct.error):
+            (event,) = parse_changes(body[:place] + bytes([byte]) + body[place + 1 :])[1]
+            assert event.token.encode() + event.text == (body[:place] + bytes([byte]) + body[place + 1 :])[-3:]
