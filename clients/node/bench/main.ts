@@ -4,10 +4,10 @@
 //   node --import tsx bench/main.ts faults COPIES [FAULT...]
 import { setTimeout } from "node:timers/promises";
 import { Redis } from "ioredis";
-import type { Cache } from "../src/index.js";
 import { eventually, freeAddr, retried, Sandbox } from "../test/sandbox.js";
 
 const ROWS = 2000;
+const ROUNDS = 9;
 const box = new Sandbox();
 /** A few keys are far busier than the rest. */
 const randomId = () => Math.floor(ROWS ** Math.random()) - 1;
@@ -15,10 +15,16 @@ const median = (values: number[]) => values.toSorted((a, b) => a - b)[values.len
 
 type Read = (id: number) => Promise<unknown>;
 
-async function fill(cache: Cache): Promise<string[]> {
+async function fill(): Promise<string[]> {
   await box.pool().query("INSERT INTO trips SELECT id, repeat(md5(id::text), 12) FROM generate_series(0, $1::int) id", [ROWS]);
   const keys = Array.from({ length: ROWS }, (_, id) => `trips:${id}`);
-  return (await retried(() => cache.getMany(keys, { strict: true }))).map((row) => JSON.stringify(row));
+  let rows: unknown[] = [];
+  for (const { zone } of box.info.nodes) {
+    const cache = await box.connect({ zone });
+    rows = await retried(() => cache.getMany(keys, { strict: true }));
+    cache.close();
+  }
+  return rows.map((row) => JSON.stringify(row));
 }
 
 async function check(read: Read, id: number): Promise<void> {
@@ -27,7 +33,7 @@ async function check(read: Read, id: number): Promise<void> {
 
 /** Returns the microseconds of CPU for each read. */
 async function cost(read: Read, callers: number, pauseMs: number): Promise<number> {
-  const [before, end] = [process.cpuUsage(), performance.now() + 800];
+  const [before, end] = [process.cpuUsage(), performance.now() + 400];
   let reads = 0;
   const call = async () => {
     for (; performance.now() < end; reads++) {
@@ -41,9 +47,8 @@ async function cost(read: Read, callers: number, pauseMs: number): Promise<numbe
 }
 
 async function cpu(valkeyServer: string): Promise<void> {
-  await box.start("--shards", "1", "--nodes", "3");
-  const cache = await box.connect();
-  const rows = await fill(cache);
+  await box.start("--shards", "1", "--nodes", "3", "--zones", "3");
+  const rows = await fill();
   const port = Number((await freeAddr()).split(":")[1]);
   box.spawn(valkeyServer, "--port", String(port), "--bind", "127.0.0.1", "--save", "", "--dir", box.dir);
   const [plain, batching] = [false, true].map((enableAutoPipelining) => new Redis(port, "127.0.0.1", { enableAutoPipelining }).on("error", () => undefined)) as [Redis, Redis];
@@ -51,22 +56,25 @@ async function cpu(valkeyServer: string): Promise<void> {
   await plain.mset(rows.flatMap((row, id) => [`trips:${id}`, row]));
 
   const viaRedis = (redis: Redis) => async (id: number) => JSON.parse((await redis.get(`trips:${id}`)) ?? "null") as unknown;
-  const readers: Record<string, Read> = { freshet: (id) => cache.get(`trips:${id}`), ioredis: viaRedis(plain), "ioredis, pipelining": viaRedis(batching) };
+  const rivals = [viaRedis(plain), viaRedis(batching)];
   // Sessions come last, since AsyncLocalStorage then slows every promise of the process.
   for (const inSession of [false, true]) {
-    for (const [callers, pauseMs] of [[1, 5], [1, 0], [16, 0], [256, 0]] as const) {
-      const costs = Object.keys(readers).map((): number[] => []);
-      for (let round = 0; round < 6; round++) {
-        for (const [i, read] of Object.values(readers).entries()) {
-          const measure = () => cost(read, callers, pauseMs);
-          costs[i]?.push(await (inSession && i === 0 ? cache.session(measure) : measure()));
-        }
+    for (const [callers, pauseMs] of [[256, 0], [16, 0], [1, 0], [1, 5]] as const) {
+      const rounds: number[][] = [];
+      while (rounds.length <= ROUNDS) {
+        // A cache is open only for its own round, or its pings would be charged to ioredis.
+        const cache = await box.connect();
+        const measure = () => cost((id) => cache.get(`trips:${id}`), callers, pauseMs);
+        const round = [await (inSession ? cache.session(measure) : measure())];
+        cache.close();
+        for (const rival of rivals) round.push(await cost(rival, callers, pauseMs));
+        rounds.push(round);
       }
-      const cells = Object.keys(readers).map((name, i) => {
-        const warm = costs[i]?.slice(1) ?? [];
-        return `${name} ${median(warm).toFixed(1)} (${Math.min(...warm).toFixed(1)} to ${Math.max(...warm).toFixed(1)})`;
-      });
-      console.log(`${inSession ? "session" : "plain"}, ${callers} callers, ${pauseMs} ms apart: ${cells.join("; ")}`);
+      rounds.shift(); // The first only warms up.
+      const [ours = NaN, ...theirs] = [0, 1, 2].map((column) => median(rounds.map((round) => round[column] ?? NaN)));
+      const worst = Math.max(...rounds.map(([own = NaN, ...others]) => own / Math.min(...others)));
+      const costs = `${ours.toFixed(1)} µs, ioredis ${theirs.map((each) => each.toFixed(1)).join(", pipelining ")}`;
+      console.log(`${inSession ? "session" : "plain"}, ${callers} callers, ${pauseMs} ms apart: ${costs}; ratio ${(ours / Math.min(...theirs)).toFixed(2)}, at worst ${worst.toFixed(2)}`);
     }
   }
 }
@@ -101,7 +109,7 @@ const FAULTS: Record<string, string> = {
 /** Counts lost reads from each fault until 10 s after its end. Each strikes the node that a new client prefers. */
 async function faults(copies: string, chosen: string[]): Promise<void> {
   await box.start("--shards", "1", "--nodes", "3", "--zones", "3", "--copies", copies);
-  await fill(await box.connect());
+  await fill();
   for (const name of chosen.length > 0 ? chosen : Object.keys(FAULTS)) {
     const fault = FAULTS[name];
     if (fault === undefined) throw new Error(`the faults are ${Object.keys(FAULTS).join(", ")}`);

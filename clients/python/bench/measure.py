@@ -23,8 +23,9 @@ import freshet
 from sandbox import PATIENCE, Sandbox, eventually, free_addr, retried
 
 ROWS = 2000
-ROUNDS = 5
-SECONDS = 0.6
+ROUNDS = 9
+SECONDS = 0.4
+FILL = f"INSERT INTO trips SELECT id, repeat(md5(id::text), 12) FROM generate_series(0, {ROWS}) id"
 Read = Callable[[str], Any]
 
 
@@ -33,10 +34,13 @@ def random_id() -> int:
     return int(ROWS ** random.random()) - 1
 
 
-def fill(box: Sandbox, cache: freshet.Cache) -> dict[str, str]:
-    box.db().execute("INSERT INTO trips SELECT id, repeat(md5(id::text), 12) FROM generate_series(0, %s) id", [ROWS])
+def warm(box: Sandbox) -> dict[str, str]:
+    """Has every zone read all rows, and returns them."""
     keys = [f"trips:{trip}" for trip in range(ROWS)]
-    return dict(zip(keys, map(json.dumps, retried(cache.get_many, keys, strict=True)), strict=True))
+    for node in box.info["nodes"]:
+        with box.connect(zone=node["zone"]) as cache:
+            rows = retried(cache.get_many, keys, strict=True)
+    return dict(zip(keys, map(json.dumps, rows), strict=True))
 
 
 def blocking_cost(read: Read, callers: int, pause: float, scope: Callable[[], Any]) -> float:
@@ -80,15 +84,15 @@ async def async_cost(read: Read, callers: int, pause: float, scope: Callable[[],
 def cpu() -> None:
     import redis.asyncio
 
-    with Sandbox("--shards", "1", "--nodes", "3") as box, asyncio.Runner() as runner:
-        cache = box.connect()
+    with Sandbox("--shards", "1", "--nodes", "3", "--zones", "3") as box, asyncio.Runner() as runner:
+        box.db().execute(FILL)
         port = free_addr().partition(":")[2]
         box.spawn("valkey-server", "--port", port, "--bind", "127.0.0.1", "--save", "", "--dir", box.dir)
         eventually("Valkey listens", lambda: "Ready to accept" in box.log)
         url = f"redis://127.0.0.1:{port}"
         valkey: Any = redis.Redis.from_url(url)
         avalkey: Any = redis.asyncio.Redis.from_url(url, max_connections=1000)
-        valkey.mset(fill(box, cache))
+        valkey.mset(warm(box))
 
         async def aread(key: str) -> Any:
             return json.loads(await avalkey.get(key))
@@ -96,14 +100,18 @@ def cpu() -> None:
         def run_async(*args: Any) -> float:
             return runner.run(async_cost(*args))
 
-        kinds: list[tuple[str, Callable[..., float], Read, Read, int]] = [
-            ("threads", blocking_cost, cache.get, lambda key: json.loads(valkey.get(key)), 16),
-            ("tasks", run_async, cache.aget, aread, 64),
+        kinds: list[tuple[str, Callable[..., float], str, Read, int]] = [
+            ("threads", blocking_cost, "get", lambda key: json.loads(valkey.get(key)), 16),
+            ("tasks", run_async, "aget", aread, 64),
         ]
         for name, cost, ours, theirs, many in kinds:
             for callers, pause in [(1, 0.005), (1, 0), (many, 0)]:
-                readers = [(ours, nullcontext), (ours, cache.session), (theirs, nullcontext)]
-                rounds = [[cost(read, callers, pause, scope) for read, scope in readers] for _ in range(ROUNDS)]
+                rounds = []
+                for _ in range(ROUNDS):
+                    # A cache is open only for its own rounds, or its pings would be charged to redis-py.
+                    with box.connect() as cache:
+                        own = [cost(getattr(cache, ours), callers, pause, way) for way in (nullcontext, cache.session)]
+                    rounds.append([*own, cost(theirs, callers, pause, nullcontext)])
                 plain, session, rival = (median(column) for column in zip(*rounds, strict=True))
                 worst = max(max(each[:2]) / each[2] for each in rounds)
                 print(
@@ -177,11 +185,9 @@ def faults(copies: str, *chosen: str) -> None:
     """Counts lost reads from just before each fault until 10 s after its end."""
     processes = multiprocessing.get_context("spawn")
     with Sandbox("--shards", "1", "--nodes", "3", "--zones", "3", "--copies", copies) as box:
-        keys = list(fill(box, box.connect()))
+        box.db().execute(FILL)
         for fault in chosen or FAULTS:
-            for zone in range(3):
-                with box.connect(zone=f"z{zone}") as cache:
-                    retried(cache.get_many, keys)
+            warm(box)
             ready, done = processes.Barrier(3), processes.Event()
             terms = ([node["addr"] for node in box.info["nodes"]], fault, ready, done)
             apps = [processes.Process(target=offer_reads, args=(kind, *terms)) for kind in ("threads", "tasks")]
