@@ -2,6 +2,7 @@
 //
 //   node --import tsx bench/main.ts cpu VALKEY_SERVER
 //   node --import tsx bench/main.ts faults COPIES [FAULT...]
+//   node --import tsx bench/main.ts watches COPIES
 import { setTimeout } from "node:timers/promises";
 import { Redis } from "ioredis";
 import { eventually, freeAddr, retried, Sandbox } from "../test/sandbox.js";
@@ -99,11 +100,11 @@ async function lostSeconds(read: Read, during: () => Promise<unknown>): Promise<
 
 const FAULTS: Record<string, string> = {
   none: "",
-  frozen: "node_pause, for_s: 5",
-  killed: "node_kill, for_s: 5",
-  slow: "node_throttle, for_s: 12, share: 0.1",
-  cut: "node_partition, from: [store, nodes, coordinator], for_s: 5",
-  restarted: "node_restart",
+  frozen: "{node: 0, do: node_pause, for_s: 5}",
+  killed: "{node: 0, do: node_kill, for_s: 5}",
+  slow: "{node: 0, do: node_throttle, for_s: 12, share: 0.1}",
+  cut: "{node: 0, do: node_partition, from: [store, nodes, coordinator], for_s: 5}",
+  restarted: "{node: 0, do: node_restart}",
 };
 
 /** Counts lost reads from each fault until 10 s after its end. Each strikes the node that a new client prefers. */
@@ -118,7 +119,7 @@ async function faults(copies: string, chosen: string[]): Promise<void> {
     await eventually("reads work", () => check(read, 1).then(() => true, () => false));
     await lostSeconds(read, () => setTimeout(2000));
     const strike = async () => {
-      if (fault) await box.fault(`{node: 0, do: ${fault}}`);
+      if (fault) await box.fault(fault);
       await setTimeout(10_000);
     };
     console.log(`${name}: ${await lostSeconds(read, strike)}`);
@@ -126,5 +127,50 @@ async function faults(copies: string, chosen: string[]): Promise<void> {
   }
 }
 
+/** Watches all rows, and writes one after another. A write is missed if 2 s later its watcher has neither it nor an error. */
+async function watchThrough(fault: string): Promise<string> {
+  const [cache, pool, stop] = [await box.connect({ zone: "z0" }), box.pool(), new AbortController()];
+  await pool.query("UPDATE trips SET status = '0'");
+  await setTimeout(2000);
+  const said = new Map<number, { revision: number; at: number; lapsed: boolean }>();
+  const [waits, lapses, checks]: [number[], number[], Promise<boolean>[]] = [[], [], []];
+  const follow = async (id: number) => {
+    for await (const update of cache.watch(`trips:${id}`, { signal: stop.signal })) {
+      const [last, at] = [said.get(id) ?? { revision: 0, at: 0, lapsed: false }, performance.now()];
+      const revision = update.error ? last.revision : Number(update.row?.status);
+      if (!(revision >= last.revision)) throw new Error(`trip ${id} went back`);
+      if (last.lapsed) lapses.push(at - last.at);
+      said.set(id, { revision, at, lapsed: Boolean(update.error) });
+    }
+  };
+  const isMissed = async (revision: number, acknowledged: number) => {
+    await setTimeout(2000);
+    const last = said.get(revision % ROWS);
+    if (last?.revision === revision && !last.lapsed) waits.push(last.at - acknowledged);
+    return !last || (last.revision < revision && !last.lapsed);
+  };
+  const following = Promise.all(Array.from({ length: ROWS }, (_, id) => follow(id)));
+  await eventually("all are watched", () => said.size === ROWS);
+  const striking = (fault ? box.fault(fault) : setTimeout(0)).then(() => setTimeout(3000, "over"));
+  for (let revision = 1; !(await Promise.race([striking, setTimeout(2)])); revision++) {
+    await pool.query("UPDATE trips SET status = $2 WHERE id = $1", [revision % ROWS, revision]);
+    checks.push(isMissed(revision, performance.now()));
+  }
+  const missed = (await Promise.all(checks)).filter(Boolean).length;
+  stop.abort();
+  await following;
+  cache.close();
+  const p99 = waits.toSorted((a, b) => a - b)[Math.floor(waits.length * 0.99)] ?? NaN;
+  return `${missed} of ${checks.length} writes missed; p50 ${median(waits).toFixed(0)} ms, p99 ${p99.toFixed(0)}; ${lapses.length} lapses, of up to ${Math.max(0, ...lapses).toFixed(0)} ms`;
+}
+
+/** Each fault has new watches, since a watch does not return to a node that it has left. */
+async function watches(copies: string): Promise<void> {
+  await box.start("--shards", "1", "--nodes", "3", "--zones", "3", "--copies", copies);
+  await fill();
+  const late = "{do: stream_delay, shards: [0], delay_s: 5, for_s: 5}";
+  for (const [name, fault] of Object.entries({ ...FAULTS, late })) console.log(`${name}: ${await watchThrough(fault)}`);
+}
+
 const [what, argument, ...rest] = process.argv.slice(2);
-await (what === "cpu" ? cpu(argument ?? "valkey-server") : faults(argument ?? "all", rest)).finally(() => box.close());
+await (what === "cpu" ? cpu(argument ?? "valkey-server") : (what === "watches" ? watches : faults)(argument ?? "all", rest)).finally(() => box.close());

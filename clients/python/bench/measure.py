@@ -2,6 +2,7 @@
 
 ./check measure cpu
 ./check measure faults COPIES [FAULT...]
+./check measure watches COPIES
 """
 
 import asyncio
@@ -16,8 +17,8 @@ from contextlib import nullcontext, suppress
 from itertools import chain, count, starmap
 from math import inf
 from multiprocessing.synchronize import Barrier, Event
-from statistics import median
-from typing import Any
+from statistics import median, quantiles
+from typing import Any, NamedTuple
 
 import freshet
 from sandbox import PATIENCE, Sandbox, eventually, free_addr, retried
@@ -206,10 +207,83 @@ def faults(copies: str, *chosen: str) -> None:
                 assert app.exitcode == 0
 
 
+class Said(NamedTuple):
+    revision: int
+    at: float
+    lapsed: bool
+
+
+async def watch_through(fault: str | None, box: Sandbox, cache: freshet.Cache) -> str:
+    """Watches all rows, and writes one after another.
+
+    A write is missed if 2 s later its watcher has neither it nor an error.
+    """
+    db, revisions = box.db(), count(1)
+    db.execute("UPDATE trips SET status = '0'")
+    await asyncio.sleep(2)
+    said: dict[int, Said] = {}
+    lapses: list[float] = []
+    waits: list[float] = []
+
+    async def follow(trip: int) -> None:
+        last = Said(0, 0, False)
+        async for update in cache.watch(f"trips:{trip}"):
+            if last.lapsed:
+                lapses.append(time.monotonic() - last.at)
+            revision = last.revision if update.error else int(update.row["status"])
+            assert revision >= last.revision
+            last = said[trip] = Said(revision, time.monotonic(), bool(update.error))
+
+    def write(revision: int) -> float:
+        db.execute("UPDATE trips SET status = %s WHERE id = %s", [revision, revision % ROWS])
+        return time.monotonic()
+
+    async def is_missed(revision: int, acknowledged: float) -> bool:
+        await asyncio.sleep(acknowledged + 2 - time.monotonic())
+        last = said[revision % ROWS]
+        if last.revision == revision and not last.lapsed:
+            waits.append(last.at - acknowledged)
+        return last.revision < revision and not last.lapsed
+
+    def strike() -> None:
+        if fault:
+            box.fault(fault)
+        time.sleep(3)
+
+    async with asyncio.TaskGroup() as tasks:
+        following = [tasks.create_task(follow(trip)) for trip in range(ROWS)]
+        await asyncio.to_thread(eventually, "all are watched", lambda: len(said) == ROWS)
+        checks, striking = [], tasks.create_task(asyncio.to_thread(strike))
+        while not striking.done():
+            acknowledged = await asyncio.to_thread(write, revision := next(revisions))
+            checks.append(tasks.create_task(is_missed(revision, acknowledged)))
+            await asyncio.sleep(0.002)
+        missed = sum(await asyncio.gather(*checks))
+        for task in following:
+            task.cancel()
+    return (
+        f"{missed} of {len(checks)} writes missed; p50 {median(waits) * 1000:.0f} ms,"
+        f" p99 {quantiles(waits, n=100)[-1] * 1000:.0f};"
+        f" {len(lapses)} lapses, of up to {max(lapses, default=0) * 1000:.0f} ms"
+    )
+
+
+def watches(copies: str) -> None:
+    """Each fault has new watches, since a watch does not return to a node that it has left."""
+    with Sandbox("--shards", "1", "--nodes", "3", "--zones", "3", "--copies", copies) as box:
+        box.db().execute(FILL)
+        warm(box)
+        for name, fault in {**FAULTS, "late": "{do: stream_delay, shards: [0], delay_s: 5, for_s: 5}"}.items():
+            with box.connect(zone="z0") as cache:
+                print(f"{name}: {asyncio.run(watch_through(fault, box, cache))}")
+
+
 if __name__ == "__main__":
     if sys.argv[1:] == ["cpu"]:
         cpu()
     elif sys.argv[2:] and sys.argv[1] == "faults" and FAULTS.keys() >= set(sys.argv[3:]):
         faults(*sys.argv[2:])
+    elif len(sys.argv) == 3 and sys.argv[1] == "watches":
+        watches(sys.argv[2])
     else:
         sys.exit(__doc__)
