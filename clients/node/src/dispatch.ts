@@ -167,7 +167,10 @@ export class Dispatcher {
 
   /** One timer serves all calls. Node polls the sockets between a timer and an immediate, so the sweep has seen all that came before the timer. */
   private sweepIn(delay: number): NodeJS.Timeout {
-    return setTimeout(() => setImmediate(this.sweep, performance.now()), delay);
+    return setTimeout(() => {
+      if (this.waiting > 0) setImmediate(this.sweep, performance.now());
+      else this.sweeping = undefined;
+    }, delay);
   }
 
   private readonly sweep = (polledAfter: number) => {

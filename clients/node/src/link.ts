@@ -54,7 +54,7 @@ export function splitAddress(addr: string): { host: string; port: number } | und
   return host && Number(port) < 1 << 16 ? { host, port: Number(port) } : undefined;
 }
 
-/** One connection to one node. Gets of one turn of the event loop share a write. */
+/** One connection to one node. While it awaits a reply, the gets of one turn of the event loop share a write. */
 export class Link<Call extends Get> {
   readonly attempts = new Map<number, Attempt<Call>>();
   /** The bytea columns of each table that has any. */
@@ -128,7 +128,7 @@ export class Link<Call extends Get> {
 
   /** Sends a call on the connection's watches. Its reply is not owed at once. */
   watch(entries: Buffer): void {
-    if (this.outbox.empty) setImmediate(this.flush);
+    this.flushSoon();
     this.outbox.watch(entries);
   }
 
@@ -155,8 +155,15 @@ export class Link<Call extends Get> {
   }
 
   private expectReply(): void {
+    this.flushSoon();
     this.owed++;
-    if (this.outbox.empty) setImmediate(this.flush);
+  }
+
+  /** An idle link writes once the running callback and its promises are done, which spares a lone read a turn of the event loop. */
+  private flushSoon(): void {
+    if (!this.outbox.empty) return;
+    if (this.owed > 0) setImmediate(this.flush);
+    else process.nextTick(this.flush);
   }
 
   private readonly flush = () => {
