@@ -7,7 +7,8 @@ import socket
 import subprocess
 import tempfile
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from concurrent.futures import Future
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any, TypeVar
@@ -33,6 +34,12 @@ def eventually(what: str, holds: Callable[[], T | None]) -> T:
         assert time.monotonic() < deadline, f"gave up waiting until {what}"
         time.sleep(0.02)
     return value
+
+
+def eventually_beside(users: "Sequence[Future[None]]", what: str, holds: Callable[[], object]) -> None:
+    """Is eventually that fails as soon as one of some threads ends."""
+    eventually(what, lambda: holds() or any(user.done() for user in users))
+    assert [user.result() for user in users if user.done()] == []
 
 
 def retried(call: Callable[..., T], *args: object, **options: object) -> T:

@@ -9,7 +9,7 @@ from contextlib import suppress
 import pytest
 
 import freshet
-from sandbox import FRESHET, PUT, Sandbox, astatus_of, eventually, free_addr, retried, status_of
+from sandbox import FRESHET, PUT, Sandbox, astatus_of, eventually, eventually_beside, free_addr, retried, status_of
 
 
 @pytest.mark.parametrize("copies", ["2", "all"])
@@ -29,8 +29,7 @@ def test_sessions_see_their_writes_while_the_nearest_node_is_frozen_killed_and_r
 
         def go_on() -> None:
             until = max(rounds) + 10
-            eventually("the users go on", lambda: min(rounds) > until or any(each.done() for each in users))
-            assert [each.result() for each in users if each.done()] == []
+            eventually_beside(users, "the users go on", lambda: min(rounds) > until)
 
         with ThreadPoolExecutor(len(rounds)) as threads:
             users = [threads.submit(user, trip) for trip in range(len(rounds))]

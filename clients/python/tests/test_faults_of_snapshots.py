@@ -7,7 +7,7 @@ from typing import Any
 import pytest
 
 import freshet
-from sandbox import Sandbox, eventually, retried
+from sandbox import Sandbox, eventually, eventually_beside, retried
 
 KEYS = [f"trips:{trip}" for trip in range(8)]
 BUMP = "UPDATE trips SET status = status::int + 1 RETURNING status::int"
@@ -99,8 +99,7 @@ def test_no_snapshot_is_torn_and_no_causal_read_goes_back_while_the_nearest_node
 
     def go_on() -> None:
         until = max(seen) + 200
-        eventually("the readers go on", lambda: min(seen) > until or any(each.done() for each in users))
-        assert [each.result() for each in users if each.done()] == []
+        eventually_beside(users, "the readers go on", lambda: min(seen) > until)
 
     with ThreadPoolExecutor(3) as threads:
         users = [threads.submit(write), threads.submit(read, 0), threads.submit(read, 1)]

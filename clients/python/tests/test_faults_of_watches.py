@@ -9,7 +9,7 @@ from typing import Any
 import pytest
 
 import freshet
-from sandbox import PATIENCE, PUT, Sandbox, eventually, status_of
+from sandbox import PATIENCE, PUT, Sandbox, eventually, eventually_beside, status_of
 
 Updates = Iterator[freshet.Update]
 Follow = Callable[[freshet.Watch], Updates]
@@ -146,11 +146,7 @@ def test_watches_leave_a_frozen_and_a_killed_node_and_say_so_while_no_node_answe
         await asyncio.gather(*map(wait, trips[8:]))
 
     def all_say(wanted: object) -> None:
-        def agree() -> bool:
-            assert [each.result() for each in users if each.done()] == []
-            return all(said.get(trip) == wanted for trip in trips)
-
-        eventually(f"all say {wanted}", agree)
+        eventually_beside(users, f"all say {wanted}", lambda: all(said.get(trip) == wanted for trip in trips))
 
     def write(revision: int) -> None:
         db.execute("UPDATE trips SET status = %s WHERE id >= 1000", [revision])
