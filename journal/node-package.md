@@ -33,9 +33,24 @@ Each cell is the median of five rounds in turn, with their range. The rival is i
 An earlier run gave 0.68 to 0.96 for the first three rows, and 0.88 and 1.20 for the last. So the target of 1.2 is met under load, and a nearly idle process sits at it, within the noise.
 Such a process pays mostly for waking up. The bench flatters Freshet a little: its pings go on during ioredis's rounds, and once a session has run, Node 20's hooks slow ioredis's promises too.
 
+That bench has since opened a cache only for its own rounds, and has nine. These are its ratios of medians, from three runs on cores that were mostly free:
+
+| Callers | Plain | In a session |
+|---|---|---|
+| 256 | 0.42, 0.77, 0.45 | 0.53, 0.76, 0.48 |
+| 16 | 0.49, 0.72, 0.50 | 0.53, 0.78, 0.52 |
+| 1 | 1.12, 1.23, 1.20 | 1.22, 1.02, 1.08 |
+| 1, pausing 5 ms | 1.25, 1.12, 1.20 | 1.17, 1.17, 1.10 |
+
+So a lone caller is at the target, and in 3 of 12 figures just over it. Only the third run has the last two changes below. The second is of the same code as the first, and we do not know why its batches cost more.
+A pausing caller's read costs 204 µs without the timer that finds a frozen node, and 313 with it. Node keeps its wake-up even for a cleared timer, which would explain the first change below.
+
 | Change | Gain by itself |
 |---|---|
 | Stopping the sweep's timer when no read waits (e20274b7, dropped) | 293 to 284 µs at 5 ms apart, and 536 to 505 at 20 ms, but 19.3 to 20.1 with no pause. That is within the noise. |
+| Reusing one timer (not kept) | 311 to 304 µs at 5 ms apart, which is within the noise. |
+| No sweep when the timer finds nothing waiting | 313 to 311 µs, likewise. |
+| An idle link writes on the next tick, and not at the end of the loop's turn | 304 to 288 µs. |
 | No stack in a retryable error | 200,000 reads in one tick were shed in 3.1 s, and not 7.9. Nearly all still fail, since making them takes longer than their deadline. |
 | `AsyncLocalStorage.run` in place of `AsyncResource.bind`, and no copy of a plain string's query | A wrapped `SELECT` in a session cost 251 µs against 93 unwrapped, and now 129 against 88. |
 
@@ -47,6 +62,9 @@ Such a process pays mostly for waking up. The bench flatters Freshet a little: i
 |---|---|---|---|---|---|
 | all | 0.001 | 0.024 | 0.033 | 0.042 | 0.011 |
 | 2 | 0.049 | 0.058 | 0.009 | 0.019 | 0.025 |
+
+On mostly free cores, a frozen or a killed node cost at most 0.002 with either number of copies.
+A node that ran a tenth of the time cost 0.031 to 0.074 in three runs. With the Go client's [probation](slow-nodes.md) it cost 0.005 to 0.010 in four.
 
 The Go client also spreads its load and paces itself. The package does neither, so a few processes can load the groups unevenly.
 
@@ -80,6 +98,31 @@ The socket's context is that of whoever opened it, and the pool hands the connec
 A third was that an extra token is harmless. It [carries another user's lost write](bugs/prisma-strangers.md), so now only the session in which Prisma's request resumes keeps the token.
 
 Drizzle 0.45 needs nothing. With the stream 1 s late, its update, `returning` and transaction each missed 0 of 100 own writes, and 100 of 100 unwrapped.
+
+## Snapshots and watches
+
+A node does a snapshot's rounds, so a package only joins keys and splits rows. With a multi-get and plain reads in their place, the tests saw a torn snapshot and a read that went back, at once.
+
+| Question | Choice | Not built, and why |
+|---|---|---|
+| How does an iterator report an error that does not end it? | It yields an update, whose `row` throws the error. | An empty `row` would let a lapse pass for an absent row. A callback for errors would be forgotten. |
+| Which connections? | A second set, opened at the first watch | On the reads' own, a read would wait behind watches' rows. In Python, a blocked watcher would also poll 500 times a second for all readers. |
+| What does a slow user get? | The latest state, judged when it is taken | A queue would grow, and give rows that are no longer current. |
+
+A watch that loses its node stays current until its last lease ends, which hides a killed node altogether. Our first version gave that grace to a watch that one reply both covered and refused, though no lease had covered it.
+
+`bench/main.ts watches 2` and Python's `check measure watches 2` watch 2,000 rows, and check each write 2 s after its acknowledgement. In one run each, at a load of about 90, **none of 17,515 writes was missed.**
+
+| The nearest node | Node.js: p50, p99 in ms | Longest lapse, ms | Python: p50, p99 | Longest lapse |
+|---|---|---|---|---|
+| Well | 16, 37 | None | 16, 35 | None |
+| Frozen | 17, 1,438 | 139 | 17, 1,453 | 116 |
+| Killed | 16, 114 | None | 16, 36 | None |
+| Running a tenth of the time | 23, 110 | None | 23, 112 | None |
+| Cut off from all but clients | 17, 1,885 | 1,058 | | |
+| Well, but the stream is 5 s late | 257, 1,285 | None | 203, 1,408 | 102 |
+
+A watch does not leave a slow node, nor return to a node that it has left. The bench's first version therefore struck a node that had no watches left.
 
 ## Left out
 

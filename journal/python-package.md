@@ -29,7 +29,7 @@ The price: if threads and a loop read at once, the loop may take the leader's an
 
 ## What a read costs
 
-`bench/measure.py cpu`, with parsing. Rows have 400 bytes, and a few keys are far busier than the rest. The rival is redis-py 7.4 with hiredis, from Valkey.
+`check measure cpu`, with parsing. Rows have 400 bytes, and a few keys are far busier than the rest. The rival is redis-py 7.4 with hiredis, from Valkey.
 Each cell has the medians of five rounds in turn, from two runs.
 
 | Callers | Freshet | In a session | redis-py | Highest ratio of medians | Worst round |
@@ -41,19 +41,20 @@ Each cell has the medians of five rounds in turn, from two runs.
 | 64 tasks | 29, 25 | 34, 29 | 115, 91 | 0.32 | 0.34 |
 | 1 task, pausing 5 ms | 504, 524 | 533, 518 | 569, 527 | 0.99 | 1.15 |
 
-So the medians meet the target of 1.2. A pausing round has only about 110 reads, and pays mostly for waking up. The bench flatters Freshet a little, since its pings go on during redis-py's rounds.
+So the medians meet the target of 1.2. A pausing round has only about 110 reads, and pays mostly for waking up. The bench flattered Freshet a little, since its pings went on during redis-py's rounds.
+Without that, and on cores that were mostly free, the rows' ratios in a session were 1.17, 0.73, 0.96, 0.74, 0.39 and 1.02.
 
 ## What a lost node costs
 
-`bench/measure.py faults`: 1,000 reads a second for 5 s, with three nodes. The nearest is frozen or killed after 0.5 s. These are the `lost_s` of all eight runs, four with `copies: 2` and four with `all`, in order of size.
+`check measure faults COPIES`: 1,000 reads a second, with three nodes, of which the nearest is struck. It counts until 10 s after the fault's end.
+On the crowded machine, runs with no fault lost up to 2.2 s, which proved nothing. These `lost_s` are from cores that were mostly free, with `copies: all` and then 2. No read failed.
 
-| Callers | No fault | Frozen | Killed |
-|---|---|---|---|
-| Tasks | 0, 0, 0.03, 0.03, 0.10, 0.17, 0.89, 1.12 | 0, 0, 0, 0.01, 0.01, 0.01, 0.01, 0.03 | 0, 0, 0, 0, 0.02, 0.07, 0.46, 0.51 |
-| Threads | 0.01, 0.02, 0.03, 0.04, 0.05, 0.13, 1.75, 2.20 | 0.01, 0.02, 0.03, 0.06, 0.06, 0.09, 0.32, 0.50 | 0.03, 0.04, 0.06, 0.09, 0.09, 0.10, 0.12, 0.19 |
+| Callers | No fault | Frozen | Killed | Slow, before probation | Slow, with it |
+|---|---|---|---|---|---|
+| Tasks | 0; 0 | 0; 0 | 0; 0 | 0.052, 0.008; 0.224 | 0, 0; 0, 0 |
+| Threads | 0; 0.005 | 0.003; 0 | 0.002; 0 | 0.130, 0.083; 0.477 | 0.002, 0; 0, 0 |
 
-The medians are within the target of 0.1, but 6 of the 32 runs with a fault were not. The machine lost more than that with no fault at all, and the worst runs came in pairs, from two benches that ran at once.
-So a fault's cost is below this machine's noise, and the target still needs a run on a quiet one.
+A slow node ran a tenth of the time for 12 s. The [probation](slow-nodes.md) is the Go client's, but with the usual three pings a second.
 
 ## Where psycopg is hooked
 
