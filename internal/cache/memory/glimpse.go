@@ -50,10 +50,7 @@ func (s *Memory) GlimpseNext(b *Batch, key []byte, g *Glimpse) bool {
 	}
 	place := b.next % prefetchGroup
 	if place == 0 {
-		group := s.prefetch(b.keys[b.next:], b.guesses[:])
-		for i := range group {
-			group[i].hintRest(b.ByBucket)
-		}
+		s.prefetch(b.keys[b.next:], b.guesses[:])
 	}
 	p, slot := b.guesses[place].partition, b.guesses[place].slot
 	b.next++

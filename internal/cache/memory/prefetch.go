@@ -1,10 +1,6 @@
 package memory
 
-import (
-	"unsafe"
-
-	"github.com/freshet/freshet/internal/model/keyspace"
-)
+import "unsafe"
 
 const (
 	// prefetchGroup is how many keys go through each stage together.
@@ -29,14 +25,9 @@ type Batch struct {
 	// next is a place in keys, and guesses are those of its group.
 	next    int
 	guesses [prefetchGroup]guess
-	// ByBucket, if set, is a table in which the caller looks each entry's bucket up. Those words are fetched together too.
-	ByBucket *BucketTable
 	// dice is the state of a random generator.
 	dice uint32
 }
-
-// BucketTable has a word for each bucket.
-type BucketTable [keyspace.MaxBuckets]uint64
 
 // Expect starts the batch afresh. The keys must not change until its last GlimpseNext.
 func (b *Batch) Expect(keys [][]byte) { b.keys, b.next = keys, 0 }
@@ -99,26 +90,6 @@ func (p *partition) hintLikely(g *guess) {
 			return
 		}
 		g.slot++
-	}
-}
-
-// hintRest asks for what only a record's header names: its word in a table, and its lines beyond those of a record of the mean size.
-//
-//go:norace
-func (g *guess) hintRest(byBucket *BucketTable) {
-	p := g.partition
-	index := p.index()
-	c := index[g.slot&(len(index)-1)]
-	if c == 0 || c.offset()+longestHeader > len(p.memory) {
-		return
-	}
-	header := record(p.memory[c.offset():])
-	if byBucket != nil {
-		hintRead((*byte)(unsafe.Pointer(&byBucket[order.Uint16(header[atBucket:])])), 1)
-	}
-	reach, shape := int(p.reach.Load()), shape(order.Uint32(header[atShape:]))
-	if rest := min(longestHeader+shape.length(), maxPrefetchBytes, len(header)) - reach; rest > cacheLine {
-		hintRead(&header[reach+cacheLine], rest/cacheLine)
 	}
 }
 
