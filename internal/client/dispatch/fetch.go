@@ -13,10 +13,15 @@ import (
 // fetchAhead bounds a batch's requests, which a backlog would push out of the cache again.
 const fetchAhead = 64
 
-// fetchSpares asks for the calls that so many reads are about to get.
-func (d *Dispatcher) fetchSpares(reads int) {
-	for _, c := range d.spare[len(d.spare)-min(len(d.spare), reads, fetchAhead):] {
+// fetchForSending asks for the calls that some reads are about to get, and for the text of their gets.
+func (d *Dispatcher) fetchForSending(reads []query) {
+	reads = reads[:min(len(reads), fetchAhead)]
+	for _, c := range d.spare[max(len(d.spare)-len(reads), 0):] {
 		prefetch.Value(c)
+	}
+	for i := range reads {
+		prefetch.Text(reads[i].key)
+		prefetch.Text(reads[i].token.Text)
 	}
 }
 

@@ -118,7 +118,7 @@ func (d *Dispatcher) step(taken [][]query) (left [][]query) {
 func (d *Dispatcher) admitSome(taken [][]query) (left [][]query) {
 	for room := maxStep; room > 0 && len(taken) > 0; {
 		reads := taken[0][:min(room, len(taken[0]))]
-		d.fetchSpares(len(reads))
+		d.fetchForSending(reads)
 		for i := range reads {
 			d.admit(&reads[i], &d.failed)
 		}

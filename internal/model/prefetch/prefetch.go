@@ -12,5 +12,9 @@ func Value[T any](p *T) {
 	Lines(unsafe.Pointer(p), int((offset+unsafe.Sizeof(*p)+lineBytes-1)/lineBytes))
 }
 
-// Text asks for the start of a string.
-func Text(s string) { Lines(unsafe.Pointer(unsafe.StringData(s)), 1) }
+// Text asks for the start of a string. An empty one has no address, and a hint at that would search the page tables in vain.
+func Text(s string) {
+	if s != "" {
+		Lines(unsafe.Pointer(unsafe.StringData(s)), 1)
+	}
+}
