@@ -46,6 +46,7 @@ func (h *Hits) Row() []byte { return h.entry.Row }
 
 // Glimpse reports whether the batch's next read looks Found or Absent.
 func (c *Cache) Glimpse(h *Hits) bool {
+	h.Batch.ByBucket = c.knowledge.Board.Routes()
 	if !c.memory.GlimpseNext(h.Batch, h.Read.Key, &h.entry) || len(h.Read.Token) > fresh.LongToken {
 		return false
 	}

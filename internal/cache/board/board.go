@@ -115,6 +115,11 @@ type route uint64
 func (r route) shard() keyspace.Shard    { return keyspace.Shard(r>>32) - 1 }
 func (r route) since() memory.Generation { return memory.Generation(r) }
 
+// Routes returns the table in which Hit looks an entry's bucket up, for a batch to fetch ahead.
+func (l *Layout) Routes() *memory.BucketTable {
+	return (*memory.BucketTable)(unsafe.Pointer(&l.routes))
+}
+
 // SetRoute says that a shard has owned a bucket since a generation.
 func (l *Layout) SetRoute(bucket keyspace.Bucket, owner keyspace.Shard, since memory.Generation) {
 	l.routes[bucket].set(route(owner+1)<<32 | route(since))

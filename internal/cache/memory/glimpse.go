@@ -50,7 +50,10 @@ func (s *Memory) GlimpseNext(b *Batch, key []byte, g *Glimpse) bool {
 	}
 	place := b.next % prefetchGroup
 	if place == 0 {
-		s.prefetch(b.keys[b.next:], b.guesses[:])
+		group := s.prefetch(b.keys[b.next:], b.guesses[:])
+		for i := 0; i < len(group) && b.ByBucket != nil; i++ {
+			group[i].hintBucket(b.ByBucket)
+		}
 	}
 	p, slot := b.guesses[place].partition, b.guesses[place].slot
 	b.next++

@@ -1,6 +1,10 @@
 package memory
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"github.com/freshet/freshet/internal/model/keyspace"
+)
 
 const (
 	// prefetchGroup is how many keys go through each stage together.
@@ -25,9 +29,14 @@ type Batch struct {
 	// next is a place in keys, and guesses are those of its group.
 	next    int
 	guesses [prefetchGroup]guess
+	// ByBucket, if set, is a table in which the caller looks each entry's bucket up. Those words are fetched together too.
+	ByBucket *BucketTable
 	// dice is the state of a random generator.
 	dice uint32
 }
+
+// BucketTable has a word for each bucket.
+type BucketTable [keyspace.MaxBuckets]uint64
 
 // Expect starts the batch afresh. The keys must not change until its last GlimpseNext.
 func (b *Batch) Expect(keys [][]byte) { b.keys, b.next = keys, 0 }
@@ -90,6 +99,18 @@ func (p *partition) hintLikely(g *guess) {
 			return
 		}
 		g.slot++
+	}
+}
+
+// hintBucket asks for the word of a guessed record's bucket. Only the record names that, so it would be a wait of its own.
+//
+//go:norace
+func (g *guess) hintBucket(table *BucketTable) {
+	p := g.partition
+	index := p.index()
+	if at := index[g.slot&(len(index)-1)].offset(); at+headerBytes <= len(p.memory) {
+		bucket := int(p.memory[at+atBucket]) | int(p.memory[at+atBucket+1])<<8
+		hintRead((*byte)(unsafe.Pointer(&table[bucket])), 1)
 	}
 }
 

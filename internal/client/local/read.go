@@ -67,6 +67,7 @@ func (b *Batch) End() {
 	}
 	clear(b.keys)
 	b.ahead.Expect(nil)
+	b.ahead.ByBucket = nil
 	b.reader, b.at, b.hits, b.keys, b.read, b.glimpse.Row = nil, nil, 0, b.keys[:0], board.Read{}, nil
 	batches.Put(b)
 }
@@ -80,6 +81,9 @@ func (b *Batch) Expect(keys []string) (taken int) {
 	}
 	b.ahead.Expect(b.keys)
 	b.at, b.read.Arrived = b.reader.attached.Load(), 0
+	if b.at != nil {
+		b.ahead.ByBucket = b.at.board.Routes()
+	}
 	return len(b.keys)
 }
 
