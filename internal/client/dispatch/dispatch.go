@@ -184,7 +184,7 @@ func newDispatcher(options Options) *Dispatcher {
 		slowHedges:     maxBudget,
 		heldHedges:     maxBudget,
 		secondOpinions: maxBudget,
-		leaders:        leaders{seed: maphash.MakeSeed(), turn: 1},
+		leaders:        leaders{seed: maphash.MakeSeed()},
 		nextSweep:      never,
 		bigKeys:        map[string]struct{}{},
 	}

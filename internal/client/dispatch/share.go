@@ -10,16 +10,14 @@ import "hash/maphash"
 
 // leaders remembers some of the calls that this turn has routed.
 type leaders struct {
-	seed  maphash.Seed
-	turn  uint64
-	table [256]struct {
-		call *call
-		turn uint64
-	}
+	seed maphash.Seed
+	// taken has a bit for each place of the table that this turn has used. So most reads need not wait for the table's memory.
+	taken [256 / 64]uint64
+	table [256]*call
 }
 
 // forget must be called before the turn's gets are written, and before any of its calls can end.
-func (l *leaders) forget() { l.turn++ }
+func (l *leaders) forget() { clear(l.taken[:]) }
 
 // join makes a call follow an identical one and reports true, or else remembers it as a leader.
 func (l *leaders) join(c *call) bool {
@@ -27,12 +25,13 @@ func (l *leaders) join(c *call) bool {
 	if c.token.Text != "" {
 		hash += maphash.String(l.seed, c.token.Text)
 	}
-	entry := &l.table[hash%uint64(len(l.table))]
-	leader := entry.call
-	if entry.turn != l.turn || !leader.serves(c) {
-		entry.call, entry.turn = c, l.turn
+	place := hash % uint64(len(l.table))
+	taken, bit := &l.taken[place/64], uint64(1)<<(place%64)
+	if *taken&bit == 0 || !l.table[place].serves(c) {
+		l.table[place], *taken = c, *taken|bit
 		return false
 	}
+	leader := l.table[place]
 	c.leader, c.previous, c.next, c.due = leader, leader, leader.next, never
 	if c.next != nil {
 		c.next.previous = c
