@@ -54,8 +54,8 @@ func (s *connection) answerWithHit(get *wire.Get) bool {
 	if get.Mode == read.Spanned {
 		next = s.spanned(&h.Pass.Span, next)
 	}
-	s.out.Buf = wire.AppendAnswer(s.out.Buf, &wire.Answer{
-		ID: get.ID, Status: h.Pass.Status, Fresh: h.Pass.FreshUntil.Sub(s.now), Token: next, Row: h.Row(),
-	})
+	var answer wire.Answer // A literal would be copied, which stalls the processor.
+	answer.ID, answer.Status, answer.Fresh, answer.Token, answer.Row = get.ID, h.Pass.Status, h.Pass.FreshUntil.Sub(s.now), h.Pass.Token, h.Row()
+	s.out.Buf = wire.AppendAnswer(s.out.Buf, &answer)
 	return s.confirm(h, start)
 }

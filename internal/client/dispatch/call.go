@@ -81,7 +81,8 @@ func (d *Dispatcher) newCall(r *query) *call {
 		return &call{query: *r}
 	}
 	c := d.spare[last]
-	d.spare, c.query = d.spare[:last], *r
+	d.spare = d.spare[:last]
+	c.query = *r
 	return c
 }
 

@@ -91,7 +91,9 @@ func (c *conn) open(call *call, awake instant) wire.ID {
 		c.free, c.gets = append(c.free, wire.ID(len(c.gets))), append(c.gets, get{})
 	}
 	id := c.free[len(c.free)-1]
-	c.free, c.gets[id] = c.free[:len(c.free)-1], get{call: call, sent: awake, open: true}
+	c.free = c.free[:len(c.free)-1]
+	g := &c.gets[id] // which is zero while it is free
+	g.call, g.sent, g.open = call, awake, true
 	c.window.inFlight++
 	c.gathered++
 	c.lastGet, c.used = id, true
@@ -140,7 +142,10 @@ func (c *conn) noteReply(id wire.ID, awake instant) bool {
 }
 
 // settle frees the id of an answered get.
-func (c *conn) settle(id wire.ID) { c.free, c.gets[id] = append(c.free, id), get{} }
+func (c *conn) settle(id wire.ID) {
+	c.gets[id] = get{}
+	c.free = append(c.free, id)
+}
 
 // expect notes that the node owes a reply.
 func (c *conn) expect(awake instant) {

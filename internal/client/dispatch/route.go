@@ -157,22 +157,17 @@ func (c *call) tried(n *node) bool {
 func (d *Dispatcher) send(c *call, conn *conn) {
 	// The node gives up a little sooner than the client, so that its reason arrives in time.
 	left := c.deadline - d.now
-	get := wire.Get{
-		ID:     conn.open(c, d.awake),
-		Mode:   c.Mode,
-		Wait:   left - min(left/8, 20*time.Millisecond),
-		Key:    readOnly(c.key),
-		Token:  readOnly(c.token.Text),
-		Lot:    c.lot,
-		Behalf: c.Behalf,
-	}
+	// Go builds a literal aside and copies it, and that copy waits for every earlier write to reach the cache.
+	var get wire.Get
+	get.ID, get.Mode, get.Wait = conn.open(c, d.awake), c.Mode, left-min(left/8, 20*time.Millisecond)
+	get.Key, get.Token, get.Lot, get.Behalf = readOnly(c.key), readOnly(c.token.Text), c.lot, c.Behalf
 	if len(conn.out) == 0 && !d.admitting {
 		d.unsent.Store(true)
 	}
 	conn.out = wire.AppendGet(conn.out, &get)
 	conn.expect(d.awake)
 	unused, _ := c.on(nil)
-	*unused = attempt{conn: conn, id: get.ID, sent: d.awake, left: d.now}
+	unused.conn, unused.id, unused.sent, unused.left = conn, get.ID, d.awake, d.now
 	c.due = d.awake + d.patience(conn)
 }
 

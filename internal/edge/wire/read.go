@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/read"
@@ -51,11 +52,18 @@ const (
 	fixedBytes = idBytes + 1 + 2 + 2
 )
 
+// appendFixed also makes room for the rest of the frame.
 func appendFixed(dst []byte, kind Kind, id ID, code byte, d time.Duration, first, second int) []byte {
-	dst = appendHeader(dst, kind, fixedBytes+first+second)
-	dst = append(binary.LittleEndian.AppendUint32(dst, uint32(id)), code)
-	dst = binary.LittleEndian.AppendUint16(dst, uint16(min(max(d.Milliseconds(), 0), math.MaxUint16)))
-	return binary.LittleEndian.AppendUint16(dst, uint16(first))
+	const size = HeaderBytes + fixedBytes
+	dst = slices.Grow(dst, size+first+second)[:len(dst)+size]
+	start := (*[size]byte)(dst[len(dst)-size:])
+	appendHeader(start[:0], kind, fixedBytes+first+second)
+	body := start[HeaderBytes:]
+	binary.LittleEndian.PutUint32(body, uint32(id))
+	body[idBytes] = code
+	binary.LittleEndian.PutUint16(body[idBytes+1:], uint16(min(max(d.Milliseconds(), 0), math.MaxUint16)))
+	binary.LittleEndian.PutUint16(body[fixedBytes-2:], uint16(first))
+	return dst
 }
 
 // split cuts out the two byte strings of a get or an answer.
@@ -139,7 +147,8 @@ func ParseAnswer(body []byte, answer *Answer) error {
 		return malformed("answer")
 	}
 	id, code, fresh := readFixed(body)
-	*answer = Answer{ID: id, Status: read.Status(code), Fresh: fresh, Token: token}
+	*answer = Answer{} // and no literal with fields, as in ParseGet
+	answer.ID, answer.Status, answer.Fresh, answer.Token = id, read.Status(code), fresh, token
 	if answer.Status == read.Found {
 		answer.Row = rest
 	} else {
