@@ -10,10 +10,10 @@ import (
 func TestALeaseLosesTheTimeThatItsNodesClockDidNotCount(t *testing.T) {
 	const lease, frozen = 1700 * time.Millisecond, time.Hour
 	d, arrived := newDispatcher(Options{}.withDefaults()), clock.Instant(48*time.Hour)
-	if got := d.CorrectLease("n", true, frozen, arrived, lease); got != lease {
+	if got := d.CorrectLease("n", true, 0, arrived.Add(frozen), lease); got != lease {
 		t.Errorf("the first lease became %v", got)
 	}
-	// An hour later here, the node's clock has not moved.
+	// The node's clock has since fallen an hour behind this one.
 	if got := d.CorrectLease("n", false, 0, arrived, lease); got > 0 {
 		t.Errorf("a lease that rests on a proof from before the pause has %v", got)
 	}
