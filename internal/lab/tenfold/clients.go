@@ -41,11 +41,14 @@ type tally struct {
 	answered, waited, wrong, refused int64
 	// hits and waits have latencies in microseconds, from when a read was due. late has the part of that before its batch was sent.
 	hits, waits, late *hdrhistogram.Histogram
+	// clearHits leaves out the hits whose own thread was held up, as it is on a crowded machine.
+	clearHits *hdrhistogram.Histogram
 }
 
 func newTally() tally {
 	const longest = 60_000_000
-	return tally{hits: hdrhistogram.New(1, longest, 2), waits: hdrhistogram.New(1, longest, 2), late: hdrhistogram.New(1, longest, 2)}
+	histogram := func() *hdrhistogram.Histogram { return hdrhistogram.New(1, longest, 2) }
+	return tally{hits: histogram(), waits: histogram(), late: histogram(), clearHits: histogram()}
 }
 
 func record(h *hdrhistogram.Histogram, d time.Duration) {
@@ -146,6 +149,7 @@ func (cs *clients) take() tally {
 		sum.answered, sum.waited, sum.wrong, sum.refused = sum.answered+part.answered, sum.waited+part.waited, sum.wrong+part.wrong, sum.refused+part.refused
 		sum.hits.Merge(part.hits)
 		sum.waits.Merge(part.waits)
+		sum.clearHits.Merge(part.clearHits)
 		sum.late.Merge(part.late)
 	}
 	return sum

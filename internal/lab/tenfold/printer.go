@@ -14,10 +14,10 @@ type printer struct {
 	first map[string]*result
 }
 
-const lineFormat = "%-8s %6v %6v %8v %9v %6v %9v %9v %7v %7v %8v %8v %8v %7v %5v %5v %5v %7v %7v %6v\n"
+const lineFormat = "%-8s %6v %6v %8v %9v %6v %9v %9v %7v %7v %9v %9v %8v %8v %8v %7v %5v %5v %5v %7v %7v %6v\n"
 
 func newPrinter(to io.Writer) *printer {
-	fmt.Fprintf(to, lineFormat, "stage", "cores", "spun", "horizon", "changes/s", "bare", "fills/s", "reads/s", "hit-p50", "hit-p99", "wait-p50", "late-p99",
+	fmt.Fprintf(to, lineFormat, "stage", "cores", "spun", "horizon", "changes/s", "bare", "fills/s", "reads/s", "hit-p50", "hit-p99", "clear-p90", "clear-p99", "wait-p50", "late-p99",
 		"absorbed", "refused", "wrong", "drops", "GC/s", "heap-MB", "RSS-MB", "hollow")
 	return &printer{to: to, first: map[string]*result{}}
 }
@@ -33,12 +33,14 @@ func (p *printer) add(s stage, r result) {
 	}
 	fmt.Fprintf(p.to, lineFormat, s.name, fixed(2, r.cores), fixed(2, r.rate(spun)/1e9), fmt.Sprint(r.oldest.Milliseconds(), "ms"),
 		fixed(0, r.rate(changesTaken)), fixed(0, r.rate(keysTaken)), fixed(0, r.rate(resultsTaken)), fixed(0, float64(r.answered)/r.seconds),
-		r.hits.ValueAtQuantile(50), r.hits.ValueAtQuantile(99), r.waits.ValueAtQuantile(50), r.late.ValueAtQuantile(99),
+		r.hits.ValueAtQuantile(50), r.hits.ValueAtQuantile(99), r.clearHits.ValueAtQuantile(90), r.clearHits.ValueAtQuantile(99),
+		r.waits.ValueAtQuantile(50), r.late.ValueAtQuantile(99),
 		absorbed, r.refused, r.wrong, r.counts[drops], fixed(1, r.rate(collections)), r.counts[heapBytes]>>20, r.residentBytes>>20, fixed(1, r.hollowCores))
 }
 
 func (p *printer) end() {
-	fmt.Fprintln(p.to, "Latencies are in µs, and include how late the clients sent. Spun cores stand for talking to PostgreSQL, and bare changes came without their rows.")
+	fmt.Fprintln(p.to, "Latencies are in µs, and include how late the clients sent. The clear ones are of hits whose client was not held up.")
+	fmt.Fprintln(p.to, "Spun cores stand for talking to PostgreSQL, and bare changes came without their rows.")
 	p.difference("a change", "idle", "changes", func(r *result) float64 { return r.rate(changesTaken) })
 	p.difference("a fill received", "changes", "misses", func(r *result) float64 { return r.rate(resultsTaken) })
 	p.difference("a read", "misses", "reads", func(r *result) float64 { return float64(r.answered) / r.seconds })

@@ -29,6 +29,8 @@ const (
 	mostOut = 1 << 17
 	// A thread spins while its batches are this close, so that its own waking is no part of their latency.
 	spinWithin = 2 * time.Millisecond
+	// A thread that spins was held up if one turn took heldUp. It then sends a burst, which is over within catchUp.
+	heldUp, catchUp = 500 * time.Microsecond, 2 * time.Millisecond
 )
 
 // thread plays some clients. Its batches come at random moments, whether or not earlier ones have been answered.
@@ -40,6 +42,8 @@ type thread struct {
 	poller  int
 	conns   []conn
 	began   time.Time
+	// It last looked at the clock at looked, and last found that it had been held up at resumed.
+	looked, resumed time.Duration
 
 	out      []outstanding
 	free     []wire.ID
@@ -101,7 +105,7 @@ func (t *thread) run() error {
 	events := make([]unix.EpollEvent, 64)
 	var due time.Duration
 	for !t.clients.stopped.Load() {
-		now, rate := time.Since(t.began), math.Float64frombits(t.clients.rate.Load())
+		now, rate := t.now(), math.Float64frombits(t.clients.rate.Load())
 		if rate == 0 {
 			due = now
 		}
@@ -131,6 +135,15 @@ func (t *thread) run() error {
 		}
 	}
 	return nil
+}
+
+func (t *thread) now() time.Duration {
+	now := time.Since(t.began)
+	if now-t.looked > heldUp {
+		t.resumed = now
+	}
+	t.looked = now
+	return now
 }
 
 // send gives one client the cold reads that are due, and a batch of the others if it is to have one.
@@ -223,7 +236,7 @@ func (t *thread) receive(c *conn) error {
 	case n == 0:
 		return io.EOF
 	}
-	now, input := time.Since(t.began), t.received[:n]
+	now, input := t.now(), t.received[:n]
 	if c.tls != nil {
 		var err error
 		if t.opened, err = c.tls.open(append(t.opened[:0], c.unread...), input); err != nil {
@@ -280,6 +293,9 @@ func (t *thread) judge(now time.Duration, r *outstanding, answer *wire.Answer) {
 		latencies = t.tally.waits
 	}
 	record(latencies, now-r.due)
+	if !r.waited && r.due > t.resumed+catchUp {
+		record(t.tally.clearHits, now-r.due)
+	}
 	var fault string
 	if answer.Status == read.Found {
 		fault = t.cluster.store.fault(r.id, answer.Row, r.least, t.cluster.world.latest())
