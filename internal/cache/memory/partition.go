@@ -151,6 +151,10 @@ func (p *partition) rewrite(slot int, at offset, h hash, key []byte, meta Meta, 
 	for room < size && a.continuesAt(at, at+room) && p.record(at+room).dead() {
 		room += p.record(at + room).size()
 	}
+	if room < size && a == &p.main && a.hasRoom(size) {
+		p.relocate(slot, at, h, size).write(key, meta, row, u)
+		return
+	}
 	if room < size {
 		p.remove(slot, at)
 		if a != &p.main {
@@ -165,6 +169,20 @@ func (p *partition) rewrite(slot int, at offset, h hash, key []byte, meta Meta, 
 	}
 	a.live += size - old
 	p.account(at, u, size-old)
+}
+
+// relocate gives a record of the main arena a new size at its head, where there must be room, and returns that place.
+// The entry keeps its cell. To free that would read the records of the cells behind it.
+func (p *partition) relocate(slot int, at offset, h hash, size int) record {
+	r, to := p.record(at), p.main.push(size)
+	old := r.size()
+	p.main.live -= old
+	p.account(at, r.usage(), size-old)
+	r.bury(old)
+	p.index()[slot] = newCell(h, to)
+	p.enlargePages()
+	p.noteReach()
+	return p.record(to)
 }
 
 // amend replaces a record's Meta.
