@@ -64,6 +64,3 @@ func (a *arena) continuesAt(at, next offset) bool {
 	}
 	return next < a.end
 }
-
-// spans returns the two stretches that hold records.
-func (a *arena) spans() [2][2]offset { return [2][2]offset{{a.tail, a.end}, {a.start, a.head}} }

@@ -2,6 +2,7 @@ package memory
 
 import (
 	"bytes"
+	"slices"
 	"unsafe"
 )
 
@@ -94,22 +95,18 @@ func (p *partition) move(from, to offset, size int) {
 
 func (p *partition) indexFull() bool { return (p.entries+1)*3 > p.slots()*2 }
 
-// growIndex doubles the index at the main arena's expense. It is rebuilt from the records, so
-// the old table and the new one never need memory at the same time.
+// growIndex doubles the index at the main arena's expense. The old cells are set aside meanwhile. They
+// let many keys be waited for together, where a walk of the records would wait for each to find the next.
 func (p *partition) growIndex() {
 	p.main.limit -= p.slots() * wordBytes
 	for p.main.head > p.main.limit || !p.main.lapDone() && p.main.end > p.main.limit {
 		p.sweepMain(0)
 	}
+	old := slices.DeleteFunc(slices.Clone(p.index()), func(c cell) bool { return c == 0 })
 	p.slotCount.Store(2 * p.slotCount.Load())
 	clear(p.index())
-	for _, a := range []*arena{&p.probation, &p.main} {
-		for _, span := range a.spans() {
-			for at := span[0]; at < span[1]; at += p.record(at).size() {
-				if !p.record(at).dead() {
-					p.link(p.hashAt(at), at)
-				}
-			}
-		}
+	for i, c := range old {
+		p.hintBytes(old[min(i+PrefetchKeys, len(old)-1)].offset(), cacheLine)
+		p.link(p.hashAt(c.offset()), c.offset())
 	}
 }

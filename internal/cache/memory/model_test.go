@@ -110,7 +110,7 @@ func checkLayout(t *rapid.T, p *partition) {
 	var ranked [wanted + 1]int64
 	for _, a := range []*arena{&p.probation, &p.main} {
 		live := 0
-		for _, span := range a.spans() {
+		for _, span := range [][2]offset{{a.tail, a.end}, {a.start, a.head}} {
 			for at := span[0]; at < span[1]; at += p.record(at).size() {
 				r := p.record(at)
 				if at+r.size() > min(span[1], a.limit) {
