@@ -20,10 +20,19 @@ func tramlineRow(random *rand.Rand) int {
 	return 200 + random.IntN(500)
 }
 
-func writeAll(s *Memory, writes []Coming, row []byte) {
-	s.PrefetchWrites(writes)
+type write struct {
+	key      string
+	rowBytes int
+}
+
+func writeAll(s *Memory, writes []write, row []byte) {
+	keys := make([]string, 0, PrefetchKeys)
 	for _, w := range writes {
-		put(s, w.Key, Meta{}, row[:w.RowBytes])
+		keys = append(keys, w.key)
+	}
+	s.Prefetch(keys)
+	for _, w := range writes {
+		put(s, w.key, Meta{}, row[:w.rowBytes])
 	}
 }
 
@@ -36,13 +45,13 @@ func BenchmarkFeed(b *testing.B) {
 		sizes[i] = tramlineRow(random)
 		put(s, name(i), Meta{}, row[:sizes[i]])
 	}
-	writes := make([]Coming, b.N)
+	writes := make([]write, b.N)
 	for i := range writes {
 		rank := int(feedRows * math.Pow(random.Float64(), 1/0.3)) // Zipf's law, with an exponent of 0.7
 		if random.IntN(10) < 3 {
 			sizes[rank] = tramlineRow(random)
 		}
-		writes[i] = Coming{Key: name(rank), RowBytes: sizes[rank]}
+		writes[i] = write{key: name(rank), rowBytes: sizes[rank]}
 	}
 	b.ResetTimer()
 	for i := 0; i < b.N; i += pieceChanges {
@@ -54,9 +63,9 @@ func BenchmarkFeed(b *testing.B) {
 func BenchmarkColdFills(b *testing.B) {
 	s, random, row := New(4<<30), rand.New(rand.NewPCG(1, 1)), make([]byte, 2000)
 	b.Cleanup(s.Close)
-	writes := make([]Coming, b.N)
+	writes := make([]write, b.N)
 	for i := range writes {
-		writes[i] = Coming{Key: name(i), RowBytes: tramlineRow(random)}
+		writes[i] = write{key: name(i), rowBytes: tramlineRow(random)}
 	}
 	b.ResetTimer()
 	for i := 0; i < b.N; i += pieceChanges {

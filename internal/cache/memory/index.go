@@ -106,7 +106,7 @@ func (p *partition) growIndex() {
 	p.slotCount.Store(2 * p.slotCount.Load())
 	clear(p.index())
 	for i, c := range old {
-		p.hintBytes(old[min(i+PrefetchKeys, len(old)-1)].offset(), cacheLine)
+		p.hintRecord(old[min(i+PrefetchKeys, len(old)-1)].offset(), cacheLine)
 		p.link(p.hashAt(c.offset()), c.offset())
 	}
 }

@@ -67,22 +67,11 @@ func (s *Memory) prefetchStrings(keys []string, guesses *[PrefetchKeys]guess) []
 //
 //go:norace
 func (s *Memory) prefetch(keys [][]byte, into []guess) []guess {
-	group := s.hintCells(keys, into, partitionHotLines)
-	for i := range group {
-		group[i].partition.hintLikely(&group[i])
-	}
-	return group
-}
-
-// hintCells asks for so many lines of each key's partition, and then for its home in the index.
-//
-//go:norace
-func (s *Memory) hintCells(keys [][]byte, into []guess, partitionLines int) []guess {
 	group := into[:min(len(keys), len(into))]
 	for i := range group {
 		g := &group[i]
 		g.partition, g.hash = s.locate(keys[i])
-		hintRead((*byte)(unsafe.Pointer(g.partition)), partitionLines)
+		hintRead((*byte)(unsafe.Pointer(g.partition)), partitionHotLines)
 	}
 	for i := range group {
 		g := &group[i]
@@ -90,36 +79,32 @@ func (s *Memory) hintCells(keys [][]byte, into []guess, partitionLines int) []gu
 		g.slot = home(g.hash.position(), len(index))
 		hintRead((*byte)(unsafe.Pointer(&index[g.slot])), 1)
 	}
+	for i := range group {
+		group[i].partition.hintLikely(&group[i])
+	}
 	return group
 }
 
-// hintLikely asks for the record that a guess leads to.
+// hintLikely moves a guess on to the first cell that may be its key's, and asks for that record.
 //
 //go:norace
 func (p *partition) hintLikely(g *guess) {
-	if at := p.likely(g); at != 0 {
-		p.hintBytes(at, int(p.reach.Load()))
-	}
-}
-
-// likely moves a guess on to the first cell that may be its key's. It returns that record, or zero.
-//
-//go:norace
-func (p *partition) likely(g *guess) offset {
 	index := p.index()
 	for range prefetchProbes {
 		if c := index[g.slot&(len(index)-1)]; c == 0 {
-			break
+			return
 		} else if c.matches(g.hash) {
-			return min(c.offset(), len(p.memory)-longestHeader) // a growing index holds anything at first
+			p.hintRecord(c.offset(), int(min(p.reach.Load(), maxPrefetchBytes)))
+			return
 		}
 		g.slot++
 	}
-	return 0
 }
 
-func (p *partition) hintBytes(at offset, bytes int) {
-	hintRead(&p.memory[min(at, len(p.memory)-1)], (at%cacheLine+min(bytes, maxPrefetchBytes)+cacheLine-1)/cacheLine)
+// hintRecord asks for a record's first bytes.
+func (p *partition) hintRecord(at offset, bytes int) {
+	at = min(at, len(p.memory)-1) // a growing index holds anything at first
+	hintRead(&p.memory[at], (at%cacheLine+bytes+cacheLine-1)/cacheLine)
 }
 
 // hintBucket asks for the word of a guessed record's bucket. Only the record names that, so it would be a wait of its own.
