@@ -91,6 +91,10 @@ func (d *Decoder) run(p *plan, value unsafe.Pointer) {
 			}
 			*(*unsafe.Pointer)(at) = to
 		case reflect.Slice:
+			if d.takeZero() {
+				*(*sliceHeader)(at) = sliceHeader{}
+				continue
+			}
 			slice := d.slice(s, d.length())
 			for j := 0; j < slice.len && !d.short; j++ {
 				d.run(s.elem, unsafe.Add(slice.data, uintptr(j)*s.elem.size))

@@ -26,11 +26,29 @@ func (in *input) byte() byte {
 	return in.bytes[in.at-1]
 }
 
+// takeZero reads the next byte only if it is zero.
+func (in *input) takeZero() bool {
+	zero := in.at < len(in.bytes) && in.bytes[in.at] == 0
+	if zero {
+		in.at++
+	}
+	return zero
+}
+
 // moreBits has the bit of each byte of a varint which says that another follows.
 const moreBits = 0x8080808080808080
 
-// unsigned reads a varint. Positions and instants take five to eight bytes, which it reads as one word.
+// unsigned reads a varint. Most are one byte, and a branch that is foreseen lets the next field be read without waiting for this one.
 func (in *input) unsigned() uint64 {
+	if at := uint(in.at); at < uint(len(in.bytes)) && in.bytes[at] < 0x80 {
+		in.at++
+		return uint64(in.bytes[at])
+	}
+	return in.long()
+}
+
+// long reads any varint. Positions and instants take five to eight bytes, which it reads as one word.
+func (in *input) long() uint64 {
 	rest := in.bytes[in.at:]
 	if len(rest) >= 8 {
 		word := binary.LittleEndian.Uint64(rest)
