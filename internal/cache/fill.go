@@ -15,7 +15,6 @@ import (
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/wal"
-	"github.com/freshet/freshet/internal/model/prefetch"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
@@ -142,9 +141,6 @@ func (c *Cache) ReceiveAll(now clock.Instant, from placement.NodeID, batch []pro
 	for group := range slices.Chunk(batch, memory.PrefetchKeys) {
 		keys := make([]string, 0, memory.PrefetchKeys)
 		for i := range group {
-			if group[i].Report != nil {
-				prefetch.Value(c.shard(group[i].Shard))
-			}
 			if result := group[i].Result; result != nil {
 				keys = append(keys, result.Entry.Key)
 			} else if copied := group[i].Copy; copied != nil {
@@ -153,9 +149,6 @@ func (c *Cache) ReceiveAll(now clock.Instant, from placement.NodeID, batch []pro
 		}
 		c.memory.PrefetchMissing(keys)
 		for i := range group {
-			if i+1 < len(group) && group[i+1].Report != nil {
-				c.prefetchShard(group[i+1].Shard)
-			}
 			c.Receive(now, from, group[i])
 		}
 	}

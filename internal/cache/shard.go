@@ -13,7 +13,6 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
-	"github.com/freshet/freshet/internal/model/prefetch"
 	"github.com/freshet/freshet/internal/model/striped"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -77,14 +76,6 @@ func (s *shard) retire() {
 		s.waiting.reroute(wq)
 	}
 	s.keepers.Configure(0, nil, nil, 0)
-}
-
-// prefetchShard asks for what a report's rules read. Among hundreds of shards, none of that outlasts a tick in the processor's cache.
-func (c *Cache) prefetchShard(id keyspace.Shard) {
-	if s := c.shard(id); s != nil {
-		prefetch.Value(s.feed)
-		prefetch.Value(s.keepers)
-	}
 }
 
 func (s *shard) receive(now clock.Instant, from placement.NodeID, message protocol.Message) {

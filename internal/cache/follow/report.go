@@ -2,20 +2,12 @@ package follow
 
 import (
 	"github.com/freshet/freshet/internal/model/clock"
-	"github.com/freshet/freshet/internal/model/prefetch"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
 // Reported takes a keeper's report.
 func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report) {
 	ks.heardAt = now
-	for _, link := range ks.links {
-		prefetch.Value(link)
-		prefetch.Value(link.source)
-	}
-	prefetch.Value(ks.shard.Facts.Catalog)
-	prefetch.Value(ks.shard.Facts.Ownership)
-	ks.shard.Published.Prefetch()
 	if report.Proofs == protocol.Flowing {
 		ks.flowedAt = now
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
 	"github.com/freshet/freshet/internal/cache/board"
 	"github.com/freshet/freshet/internal/cache/lineage"
@@ -12,7 +11,6 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
-	"github.com/freshet/freshet/internal/model/prefetch"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -67,14 +65,6 @@ type Shard struct {
 
 // Load returns the latest view.
 func (s *Shard) Load() *View { return s.view.Load() }
-
-// Prefetch asks for what Store will touch.
-func (s *Shard) Prefetch() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	prefetch.Lines(unsafe.Pointer(s.record), 2)
-	prefetch.Value(s.Load())
-}
 
 // Store publishes a view.
 func (s *Shard) Store(v *View) {
