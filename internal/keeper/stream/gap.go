@@ -82,7 +82,7 @@ func (rd *Reader) splice(now clock.Instant) {
 		}
 	}
 	rd.trust.scouted = max(rd.trust.scouted, l.Base)
-	l.Records, l.Base = slices.Concat(front.Records, l.Records), front.Base
+	l.Records, l.Base, l.space = slices.Concat(front.Records, l.Records), front.Base, nil
 	l.bytes, l.bare = l.bytes+front.bytes, l.bare+len(front.Records)
 	rd.subscribers.ReportToAll()
 }

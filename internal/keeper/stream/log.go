@@ -1,7 +1,6 @@
 package stream
 
 import (
-	"slices"
 	"sort"
 	"time"
 
@@ -17,6 +16,8 @@ const (
 	logAge = 20 * time.Second
 	// feedAge is time enough for the nodes that follow to take a commit.
 	feedAge = time.Second
+	// leastSpace is how many records the smallest array has.
+	leastSpace = 16
 )
 
 // Log holds every commit of one stream that ends after Base and no later than Head.
@@ -32,6 +33,9 @@ type Log struct {
 	Checked wal.LSN
 	// dropped is the last commit that it no longer holds.
 	dropped origin.Landmark
+	// space is the array that Records lie in.
+	space  []Record
+	packer packer
 }
 
 // Record is a commit in the log.
@@ -65,18 +69,33 @@ func (l *Log) Append(now clock.Instant, commits []origin.Commit, through wal.LSN
 		if commit.End <= l.Head {
 			continue
 		}
-		commit.Changes = mergeChanges(commit.Changes)
+		commit.Changes = l.packer.pack(mergeChanges(commit.Changes))
 		r := Record{Commit: commit, size: protocol.CommitSize(commit), arrived: now}
 		for i := range commit.Changes {
 			r.rowBytes += len(commit.Changes[i].Row)
 		}
+		l.makeSpace()
 		l.Records, l.Head = append(l.Records, r), commit.End
 		l.bytes, l.rowBytes = l.bytes+r.size, l.rowBytes+r.rowBytes
 	}
 	l.Head = max(l.Head, through)
 }
 
-// Between returns the records that end after from and no later than to.
+// makeSpace moves records that have reached the end of their array back to its start. A new array each time would be most of the log's garbage.
+func (l *Log) makeSpace() {
+	count := len(l.Records)
+	if count < cap(l.Records) {
+		return
+	}
+	if fits := count+count/4 < len(l.space) && len(l.space) <= 4*count+leastSpace; !fits {
+		l.space = make([]Record, count+count/2+leastSpace)
+	}
+	copy(l.space, l.Records)
+	clear(l.space[count:])
+	l.Records = l.space[:count]
+}
+
+// Between returns the records that end after from and no later than to. They are valid until the next Append.
 func (l *Log) Between(from, to wal.LSN) []Record {
 	if to <= from {
 		return nil
@@ -84,8 +103,13 @@ func (l *Log) Between(from, to wal.LSN) []Record {
 	return l.Records[l.count(from):l.count(to)]
 }
 
+// count searches from the end, near which nearly all positions lie. Halving the whole log would wait for memory at each step.
 func (l *Log) count(through wal.LSN) int {
-	return sort.Search(len(l.Records), func(i int) bool { return l.Records[i].End > through })
+	high, low := len(l.Records), len(l.Records)
+	for stride := 1; low > 0 && l.Records[low-1].End > through; stride *= 4 {
+		high, low = low-1, max(0, low-stride)
+	}
+	return low + sort.Search(high-low, func(i int) bool { return l.Records[low+i].End > through })
 }
 
 // advance returns how far a position can move towards a limit without passing a blocking commit.
@@ -122,7 +146,7 @@ func (l *Log) dropWhile(drop func(*Record) bool) {
 func (l *Log) shedRows(room int) {
 	for ; l.bytes > room && l.rowBytes > 0; l.bare++ {
 		r := &l.Records[l.bare]
-		r.Changes = slices.Clone(r.Changes) // messages may share them
+		r.Changes = l.packer.bare.copyOf(r.Changes) // messages may share them
 		for i := range r.Changes {
 			if change := &r.Changes[i]; change.Op == origin.Put || change.Op == origin.Edit {
 				change.Op, change.Row = origin.Invalidate, nil

@@ -10,7 +10,7 @@ import (
 // mergeChanges leaves one change for each key of a commit, since the states in between were never visible.
 // A row's last change says all. A list needs every edit, in order, and is removed if any of them is missing.
 func mergeChanges(changes []origin.Change) []origin.Change {
-	if len(changes) < 2 {
+	if len(changes) <= mostCompared && !repeatsKey(changes) {
 		return changes
 	}
 	places := make(map[string]int, len(changes))
@@ -34,4 +34,18 @@ func mergeChanges(changes []origin.Change) []origin.Change {
 		}
 	}
 	return merged
+}
+
+// mostCompared is how many changes are quicker to compare in pairs than to put in a map.
+const mostCompared = 16
+
+func repeatsKey(changes []origin.Change) bool {
+	for i := range changes {
+		for j := range i {
+			if changes[i].Key == changes[j].Key {
+				return true
+			}
+		}
+	}
+	return false
 }
