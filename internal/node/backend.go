@@ -13,7 +13,7 @@ import (
 // Ready implements admin.Backend.
 func (n *node) Ready() bool {
 	m := n.placement.Load()
-	return n.active(m) && n.ready.Load() && n.unwelcome(m) == ""
+	return n.active(m) && n.ready.Load() && n.takesClients.Load() && n.unwelcome(m) == ""
 }
 
 func (n *node) active(m *placement.Map) bool {

@@ -67,11 +67,12 @@ type node struct {
 	meter     meter.Meter
 
 	// placement is the map that the cache has been configured with.
-	placement atomic.Pointer[placement.Map]
-	losses    losses
-	advice    atomic.Pointer[advised]
-	ready     atomic.Bool
-	ticker    *ticker
+	placement    atomic.Pointer[placement.Map]
+	losses       losses
+	advice       atomic.Pointer[advised]
+	ready        atomic.Bool
+	takesClients atomic.Bool
+	ticker       *ticker
 
 	reloading sync.Mutex
 	// needRestart lists the settings that the last reload could not take.
@@ -176,8 +177,6 @@ func run(ctx context.Context, cfg *config.Node, logger *slog.Logger, rig Rig) er
 	})
 	defer n.edge.Close()
 	go n.reloadOnHangup(ctx, hangups)
-	serve(n.edge.Serve, listeners[0])
-	defer n.share(cfg)()
 	http := admin.NewServer(admin.Options{Config: n.config, Backend: n, Cluster: withStandIns{n.cluster, &n.losses}, Heard: n.mesh.Heard, Logger: logger})
 	defer http.Close()
 	serve(http.Serve, listeners[2])
@@ -187,6 +186,10 @@ func run(ctx context.Context, cfg *config.Node, logger *slog.Logger, rig Rig) er
 	defer n.startDiscovery()()
 	stopKeepingDrops := sync.OnceFunc(n.keepDrops())
 	defer stopKeepingDrops()
+	n.holdClients(ctx)
+	serve(n.edge.Serve, listeners[0])
+	defer n.share(cfg)()
+	n.takesClients.Store(true)
 	select {
 	case err := <-failed:
 		return err

@@ -73,6 +73,10 @@ type Dir struct {
 	reviews chan chan error
 	// dropsAtStart is indexed by shard.
 	dropsAtStart []protocol.Drops
+	startedAt    time.Time
+	// listed says that the status has every file which will be loaded. openFiles counts those whose header has been read, until their end.
+	listed    atomic.Bool
+	openFiles atomic.Int64
 	// progress counts the steps of saves.
 	progress atomic.Uint64
 
@@ -127,7 +131,7 @@ func (d *Dir) Start(options Options) {
 	if d == nil {
 		return
 	}
-	d.Options = options
+	d.Options, d.startedAt = options, time.Now()
 	for shard := range keyspace.Shard(d.Shards) {
 		drops, _ := d.Cache.LastDrops(clock.Now(), shard)
 		d.dropsAtStart = append(d.dropsAtStart, drops)
@@ -147,6 +151,7 @@ func (d *Dir) run() {
 	if d.noteProblem(d.claimErr); d.claimErr == nil {
 		d.startLoads(loadCtx, &loads)
 	}
+	d.listed.Store(true)
 	// Nodes that start together should not save together.
 	due := time.After(shortestPeriod - rand.N(shortestPeriod/5))
 	trusted, ticks := time.After(crashWindow), time.Tick(reviewTick)

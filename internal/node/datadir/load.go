@@ -84,6 +84,8 @@ func (d *Dir) load(ctx context.Context, shard keyspace.Shard, turns chan struct{
 	} else if ctx.Err() != nil {
 		return
 	}
+	d.openFiles.Add(1)
+	defer d.openFiles.Add(-1)
 	load.Begin(clock.Now(), d.Cache, d.dropsAtStart[shard])
 	written, expires := load.Times()
 	d.mu.Lock()

@@ -104,3 +104,14 @@ func (d *Dir) noteProblem(err error) {
 }
 
 const unanswered = "the disk has not answered yet"
+
+// Loading reports whether files are being loaded, and whether any row of them has been. A disk that has yet to give a
+// file's header counts only for startPatience.
+func (d *Dir) Loading() (loading, hasRows bool) {
+	if d == nil {
+		return false, false
+	}
+	load, _ := d.Status().Total()
+	opening := time.Since(d.startedAt) < startPatience && (load.State == Loading || !d.listed.Load())
+	return opening || d.openFiles.Load() > 0, load.Rows > 0
+}
