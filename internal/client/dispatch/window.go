@@ -136,12 +136,15 @@ func (c *call) unhold() {
 	w.held--
 }
 
-// release sends the held calls that a connection now has room for. It sheds any that has spent half
-// its time, or whose answer would come too late.
+// release sends the held calls that a connection now has room for. It sheds any whose answer would come too late,
+// or that has spent half its time, unless that was in a burst, as while no node was connected.
 func (d *Dispatcher) release(conn *conn, out *endings) {
 	for w := &conn.window; w.first != nil && w.inFlight < w.size; {
 		c := w.first
-		if c.unhold(); max(d.now-c.submitted, min(w.delay, d.options.Timeout/2)*5/4) > c.deadline-d.now {
+		c.unhold()
+		left := c.deadline - d.now
+		tooLate, halfSpent := min(w.delay, d.options.Timeout/2)*5/4 > left, d.now-c.submitted > left
+		if tooLate || (halfSpent && !w.opening(d.now)) {
 			d.shedCall(c, conn, out)
 		} else {
 			d.send(c, conn)

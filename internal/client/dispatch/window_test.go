@@ -66,6 +66,25 @@ func TestABurstIsNotShedWhileRepliesComeInTime(t *testing.T) {
 	}
 }
 
+func TestReadsThatWaitedForANodeToReturnAreSentWhileItRepliesInTime(t *testing.T) {
+	d := newDispatcher(Options{MaxReads: 10_000, HedgeAfter: time.Hour, Timeout: time.Second})
+	c := d.attach("a:1", new(link.Link), wire.Topology{Self: "a", Nodes: []placement.Node{{ID: "a", Addr: "a:1", State: placement.Active}}})
+	for i := range 5000 {
+		d.admit(&query{receiver: ignore{}, key: fmt.Sprint("t:", i), submitted: d.now - 800*time.Millisecond, deadline: d.now + 200*time.Millisecond}, &d.failed)
+	}
+	for c.window.held > 0 {
+		d.now += time.Millisecond
+		for c.window.inFlight > 0 {
+			c.window.replied(time.Millisecond)
+		}
+		c.window.adapt(d.now, time.Second)
+		d.release(c, &d.failed)
+	}
+	if shed := len(d.failed.list); shed > 0 {
+		t.Errorf("%d reads were shed", shed)
+	}
+}
+
 // Each round trip, every client sends its whole window to a node that serves 250,000 reads a second.
 func TestWindowsSettleWhereTheNodeIsBusyAndItsRepliesAreInTime(t *testing.T) {
 	for _, clients := range []int{1, 20, 200, 5000} {
