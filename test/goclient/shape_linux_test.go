@@ -181,6 +181,9 @@ func BenchmarkApplications(b *testing.B) {
 			})
 		}
 	}
+	b.Run("lone reads", func(b *testing.B) {
+		runApplications(b, serving{nodes: 4, rowBytes: 570}, 1, application{Way: "goroutine", Rate: 120})
+	})
 	for _, rate := range []float64{300, 10_000} {
 		b.Run(fmt.Sprintf("handlers/%v", rate), func(b *testing.B) {
 			runApplications(b, serving{nodes: 4, rowBytes: 570}, 1, application{Way: "three in a row", Rate: rate})

@@ -38,3 +38,61 @@ func TestTheAlarmIsPutOffWhileASlowNetworkAnswersInTime(t *testing.T) {
 		t.Errorf("the alarm went off %d times in a second", alarms)
 	}
 }
+
+// lastSetting is an alarm that never goes off.
+type lastSetting struct{ after time.Duration }
+
+func (s *lastSetting) Reset(after time.Duration) bool { s.after = after; return true }
+func (*lastSetting) Stop() bool                       { return true }
+
+func TestTheAnswerToALoneReadPutsTheAlarmOff(t *testing.T) {
+	d, alarm := newDispatcher(Options{}.withDefaults()), new(lastSetting)
+	defer d.stop()
+	receivers := attachPair(d)
+	d.timer, d.nextUpkeep = alarm, readClock()+time.Hour
+	for i := range instant(20) {
+		d.pauses.noteWrite(i*10*time.Millisecond, firstLook)
+	}
+	d.tick()
+	d.admit(&query{receiver: ignore{}, ctx: t.Context(), key: "t:1", submitted: d.now, deadline: never}, &d.failed)
+	d.collect()
+	d.setAlarm()
+	sent := d.calls[0].call.attempts[0]
+	frame, _, _ := wire.Next(wire.AppendAnswer(nil, &wire.Answer{ID: sent.id, Status: read.Absent, Fresh: time.Second}))
+	if err := receivers[sent.conn].handleAll([]wire.Frame{frame}); err != nil || alarm.after < time.Minute {
+		t.Errorf("the alarm goes off after %v: %v", alarm.after, err)
+	}
+}
+
+// A local reader's node replies at once, and takes far longer over its misses.
+func TestMissesThatCannotBeHedgedSetNoAlarmOff(t *testing.T) {
+	const miss = 20 * time.Millisecond
+	d := newDispatcher(Options{}.withDefaults())
+	defer d.stop()
+	receivers := attachPair(d)
+	d.now, d.heldHedges = dawn, 0
+	alarms := 0
+	for range 45 { // which earn no hedge
+		d.admit(&query{receiver: ignore{}, ctx: t.Context(), key: "t:1", submitted: d.now, deadline: never}, &d.failed)
+		d.leaders.forget()
+		d.collect()
+		sent := d.calls[0].call.attempts[0]
+		reply := func(text []byte) {
+			frame, _, _ := wire.Next(text)
+			if err := receivers[sent.conn].handleBatch([]wire.Frame{frame}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		reply(wire.AppendPending(nil, sent.id))
+		for end := d.now + miss; d.now < end; d.now, d.awake = d.now+time.Millisecond, d.awake+time.Millisecond {
+			if d.now >= d.nextSweep {
+				alarms++
+				d.sweep(&d.failed)
+			}
+		}
+		reply(wire.AppendAnswer(nil, &wire.Answer{ID: sent.id, Status: read.Absent, Fresh: time.Second}))
+	}
+	if alarms > 45 {
+		t.Errorf("45 misses set the alarm off %d times", alarms)
+	}
+}

@@ -162,8 +162,9 @@ type Dispatcher struct {
 	strangeSeed string
 	// dialErr is that of the latest dial to fail.
 	dialErr error
-	// usualDelay follows how long replies take, from all nodes.
-	usualDelay time.Duration
+	// usualDelay follows how long replies take, from all nodes, and usualWait how long the gets do that nodes hold.
+	usualDelay, usualWait time.Duration
+	pauses                pauses
 	// Hedging past slow nodes has a budget. So has hedging a read that one node holds, and asking again after a refusal.
 	slowHedges, heldHedges, secondOpinions budget
 	waste                                  waste

@@ -35,7 +35,7 @@ func (d *Dispatcher) loop() {
 }
 
 // tend does what no caller and no answer brings about: hedges, deadlines and upkeep. The alarm calls it on its own
-// goroutine, which wakes one thread fewer than the loop would. While nodes answer in time, each turn puts the alarm off.
+// goroutine, which wakes one thread fewer than the loop would. While nodes answer in time, turns or replies put the alarm off.
 func (d *Dispatcher) tend() {
 	d.tender.Lock()
 	defer d.tender.Unlock()
@@ -78,6 +78,24 @@ func (d *Dispatcher) setAlarm() {
 		d.timer.Reset(at - d.now)
 	}
 }
+
+// pauses follows how often the alarm that one write sets would go off before the next write could put it off.
+type pauses struct {
+	lastWrite instant
+	longShare float64
+}
+
+func (p *pauses) noteWrite(now instant, alarmAfter time.Duration) {
+	const memory = 32 // writes
+	long := 1e-9      // never so small as to be slow to compute with
+	if now-p.lastWrite > alarmAfter {
+		long = 1
+	}
+	p.lastWrite, p.longShare = now, p.longShare+(long-p.longShare)/memory
+}
+
+// oftenLong reports whether replies should put the alarm off. That adds two system calls to a write, and a wake-up is five times as dear.
+func (p *pauses) oftenLong() bool { return p.longShare > 0.2 }
 
 func (d *Dispatcher) upkeep() {
 	d.nextUpkeep = d.now + upkeepEvery

@@ -50,6 +50,9 @@ func (r *receiver) handleAll(frames []wire.Frame) error {
 	r.recycle(&r.ended)
 	err := r.handleBatch(frames)
 	r.gathers = r.gatheringGoesOn()
+	if r.pauses.oftenLong() {
+		r.setAlarm()
+	}
 	r.mu.Unlock()
 
 	r.deliverAll(&r.ended)
@@ -159,6 +162,7 @@ func (r *receiver) pending(body []byte) error {
 
 // allowForMiss puts off the hedge of a call that a node holds, by the round trips that a miss takes inside the tier.
 // On a slow network most misses would otherwise go to a second node, which lacks the row too.
+// A call that can have no hedge needs no look until its answer is late. A local reader sends little else than misses.
 func (r *receiver) allowForMiss(c *call) {
 	const missTrips = 4
 	if c.waited {
@@ -166,6 +170,9 @@ func (r *receiver) allowForMiss(c *call) {
 	}
 	more := min(missTrips*r.usualDelay, maxNeglect)
 	c.due += more
+	if !r.heldHedges.affords(c) {
+		more = max(more, 2*r.usualWait)
+	}
 	look := &r.calls[c.place].look
 	*look = min(*look+more, r.now+maxNeglect, c.deadline)
 }
@@ -196,7 +203,9 @@ func (r *receiver) answer(body []byte) error {
 	r.awaited = true
 	waited, arrived := this.pending, this.arrived
 	hedged := other.conn != nil && other.sent < this.sent
-	if !waited {
+	if waited {
+		r.usualWait += (min(r.awake-this.sent, maxNeglect) - r.usualWait) / 16
+	} else {
 		arrived = r.conn.arrived
 		r.conn.sampleSkew(this.left)
 	}

@@ -150,5 +150,6 @@ func (d *Dispatcher) collect() {
 	}
 	if len(s.flushing) > 0 && len(d.calls) > 0 {
 		d.sweepForGathered()
+		d.pauses.noteWrite(d.now, d.nextSweep-d.now)
 	}
 }
