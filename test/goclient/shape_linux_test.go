@@ -26,7 +26,7 @@ import (
 
 const applicationVariable = "FRESHET_BENCHMARK_APPLICATION"
 
-// application makes requests at Poisson times, and wakes for them each millisecond.
+// application makes requests at Poisson times, and wakes for them once a millisecond at most.
 type application struct {
 	Addr     string
 	Way      string
@@ -82,7 +82,7 @@ func (a application) run() {
 	var seen outcome
 	var before time.Duration
 	request, start, every := ways[a.Way], time.Now(), int(a.Rate/5000)+1
-	for next, i := time.Duration(0), 0; next < shapeWarmUp+shapeLasts; time.Sleep(time.Millisecond) {
+	for next, i := time.Duration(0), 0; next < shapeWarmUp+shapeLasts; time.Sleep(max(time.Millisecond, next-time.Since(start))) {
 		for now := time.Since(start); next <= now; next, i = next+time.Duration(rand.ExpFloat64()/a.Rate*1e9), i+1 {
 			if before == 0 && now >= shapeWarmUp {
 				before, seen.WakeUps = cpuTime(), wakeUps()
