@@ -9,6 +9,7 @@ import (
 	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/model/watching"
 	"github.com/freshet/freshet/internal/protocol"
@@ -24,6 +25,7 @@ type rig struct {
 	tries   int
 	waiting []cache.Caller
 	urgent  int
+	missed  []string
 
 	calls   map[string]uint64
 	replies []Reply
@@ -44,6 +46,7 @@ func (r *rig) Try(_ *cache.Read, answer *cache.Answer) bool {
 }
 
 func (r *rig) Await(_ clock.Instant, miss *cache.Read, _ clock.Instant, caller cache.Caller) {
+	r.missed = append(r.missed, string(miss.Key))
 	if r.waiting = append(r.waiting, caller); !miss.Asker.Background {
 		r.urgent++
 	}
@@ -57,7 +60,7 @@ func (r *rig) call(set string, watches int) {
 		return append(append(dst, 0), e.Text...)
 	}
 	for i := range watches {
-		call.Entries = append(call.Entries, watching.Entry{ID: watching.ID(call.Sequence<<32 + uint64(i)), Key: fmt.Append(nil, "trips:", i)})
+		call.Entries = append(call.Entries, watching.Entry{ID: watching.ID(call.Sequence<<32 + uint64(i)), Key: fmt.Append(nil, set+":", i)})
 	}
 	r.calls[set]++
 	r.Call(call)
@@ -137,6 +140,19 @@ func TestMissesWaitInTheBackgroundAndAFewAtATime(t *testing.T) {
 		}
 		r.waiting = nil
 		r.call("cold", 0)
+	}
+}
+
+func TestAChangedKeysMissGoesAheadOfAColdStart(t *testing.T) {
+	r := newRig(0)
+	r.call("warm", 1)
+	r.row = ""
+	r.call("cold", 1000)
+	r.hint([]origin.Commit{{Changes: []origin.Change{{Key: "warm:0"}}}})
+	r.pass(0)
+	r.waiting[0].Answer(cache.Answer{Status: read.Elsewhere})
+	if r.pass(0); r.missed[len(r.missed)-1] != "warm:0" {
+		t.Errorf("the next read was of %s", r.missed[len(r.missed)-1])
 	}
 }
 

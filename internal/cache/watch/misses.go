@@ -39,11 +39,24 @@ type misses struct {
 }
 
 type queue struct {
-	watches []*watch
-	asks    int
+	// changed are the watches whose keys the feed has named. They go ahead of the rest, which may be a whole cold start.
+	changed, rest []*watch
+	asks          int
 	// trouble is the reason of the last refusal that another node may not share. It counts until troubledUntil.
 	trouble       string
 	troubledUntil clock.Instant
+}
+
+func (q *queue) len() int { return len(q.changed) + len(q.rest) }
+
+func (q *queue) pop() *watch {
+	list := &q.rest
+	if len(q.changed) > 0 {
+		list = &q.changed
+	}
+	w := (*list)[0]
+	(*list)[0], *list, w.queued = nil, (*list)[1:], false
+	return w
 }
 
 // ask is a watch's read that waits in the cache.
@@ -73,6 +86,10 @@ const awaitsAnswer = "the node has no fresh copy of the row, and is getting one"
 // add takes a watch that has missed. Its last answer bounds the present lease, so only a round must uncover it.
 func (m *misses) add(now clock.Instant, w *watch, inRound bool) {
 	q, patience := m.queueOf(w.key), arrivalPatience
+	list := &q.rest
+	if w.state == covered && !inRound {
+		list = &q.changed
+	}
 	if w.printed {
 		patience = movePatience
 	}
@@ -88,30 +105,29 @@ func (m *misses) add(now clock.Instant, w *watch, inRound bool) {
 	if w.ask != nil && !inRound {
 		w.ask.outdated = true
 	}
-	if w.queued || w.ask != nil || len(q.watches) >= mostQueued {
+	if w.queued || w.ask != nil || len(*list) >= mostQueued {
 		return
 	}
-	if len(q.watches) == 0 {
+	if q.len() == 0 {
 		m.active = append(m.active, q)
 	}
-	w.queued, q.watches = true, append(q.watches, w)
+	w.queued, *list = true, append(*list, w)
 }
 
 // ask hands the cache as many misses as may wait there, and reports whether there was any.
 func (m *misses) ask(now clock.Instant) (asked bool) {
 	m.active = slices.DeleteFunc(m.active, func(q *queue) bool {
-		for len(q.watches) > 0 && (q.asks < leastAsks || (q.asks < shardAsks && m.asks < allAsks)) {
-			w := q.watches[0]
-			q.watches[0], q.watches, w.queued = nil, q.watches[1:], false
+		for q.len() > 0 && (q.asks < leastAsks || (q.asks < shardAsks && m.asks < allAsks)) {
+			w := q.pop()
 			if w.state == removed {
 				continue
 			}
 			w.ask, q.asks, m.asks, asked = &ask{misses: m, queue: q, watch: w}, q.asks+1, m.asks+1, true
 			r := w.read(now)
-			r.Waiting, r.Room = q.asks+len(q.watches), w.ask
+			r.Waiting, r.Room = q.asks+q.len(), w.ask
 			m.hub.options.Reader.Await(now, &r, now.Add(askWait), w.ask)
 		}
-		return len(q.watches) == 0
+		return q.len() == 0
 	})
 	return asked
 }

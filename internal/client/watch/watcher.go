@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -29,7 +30,8 @@ const (
 	idleTicks   = int(10 * time.Second / TickInterval)
 	dialTimeout = 3 * time.Second
 	// A node is avoided for so long after its connection has failed.
-	avoidFor = time.Second
+	avoidFor    = time.Second
+	bellsAtOnce = 64
 )
 
 // Watcher carries a ledger's calls to the nodes. It is safe for concurrent use.
@@ -95,7 +97,25 @@ func (w *Watcher) unlock() {
 	bells := w.bells
 	w.bells = nil
 	w.mu.Unlock()
-	for _, bell := range bells {
+	if len(bells) <= bellsAtOnce {
+		ring(bells)
+		return
+	}
+	for share := range slices.Chunk(bells, max(bellsAtOnce, len(bells)/runtime.GOMAXPROCS(0)+1)) {
+		go ring(share)
+	}
+}
+
+// ring wakes a crowd of watchers no faster than they run. Otherwise:
+//
+//  1. One node dies, and its 300,000 watchers join Go's queue of goroutines.
+//  2. The goroutines that receive the other nodes' replies wait behind them for a second.
+//  3. Those leases end too, and wake twice as many.
+func ring(bells []chan struct{}) {
+	for i, bell := range bells {
+		if i > 0 && i%bellsAtOnce == 0 {
+			runtime.Gosched()
+		}
 		wake.Up(bell)
 	}
 }
