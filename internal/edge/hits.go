@@ -55,7 +55,7 @@ func (s *connection) answerWithHit(get *wire.Get) bool {
 		next = s.spanned(&h.Pass.Span, next)
 	}
 	var answer wire.Answer // A literal would be copied, which stalls the processor.
-	answer.ID, answer.Status, answer.Fresh, answer.Token, answer.Row = get.ID, h.Pass.Status, h.Pass.FreshUntil.Sub(s.now), h.Pass.Token, h.Row()
+	answer.ID, answer.Status, answer.Fresh, answer.Token, answer.Row = get.ID, h.Pass.Status, h.Pass.FreshUntil.Sub(s.now), next, h.Row()
 	s.out.Buf = wire.AppendAnswer(s.out.Buf, &answer)
 	return s.confirm(h, start)
 }
