@@ -6,6 +6,7 @@ import (
 
 	"github.com/freshet/freshet/internal/cache/lineage"
 	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/model/token"
@@ -14,7 +15,7 @@ import (
 
 // A failover to an asynchronous replica, or a restore, can discard a write that a token names. Its session must hear
 // of that before it gets an older row. So a read whose token has a lost part for its key fails with LOST, once, and
-// gets a token without that part. If the node cannot tell yet whether the part is lost, the read waits.
+// gets a token without that shard's lost parts. If the node cannot tell yet whether the part is lost, the read waits.
 
 // fateFor is a part's fate as far as it bears on a read from the view's shard.
 func (t *session) fateFor(l *Layout, v *View, part *token.Part) lineage.Fate {
@@ -115,12 +116,37 @@ func (t *session) awaitsVerdict(l *Layout, v *View) bool {
 	return false
 }
 
+// shardsWithLosses returns those whose own log has lost a part that bears on the read.
+func (t *session) shardsWithLosses(l *Layout, v *View) (shards []keyspace.Shard) {
+	for i := range t.parts {
+		part := &t.parts[i]
+		written := l.View(part.Shard)
+		if written != nil && t.fateOnItsShard(l, v, part) == lineage.Lost && t.mayBeLost(written, part) {
+			shards = append(shards, part.Shard)
+		}
+	}
+	return shards
+}
+
+// mayBeLost reports whether a part goes into the report of a loss on its shard, whichever key it names. Otherwise one
+// failover would fail the session's first read of each key. A position in doubt goes too, since its verdict can take
+// longer than a ticket's. A ticket in doubt stays: its transaction may be prepared, and commit past any present position.
+func (t *session) mayBeLost(written *View, part *token.Part) bool {
+	if part.Open() || written.Disowns(part) {
+		return false
+	}
+	f, _ := written.Judge(part, t.read.Arrived)
+	return f == lineage.Lost || (f == lineage.Doubtful && !part.IsTicket())
+}
+
 // forgetLost cuts the parts that are lost for this read back to what is left, and says what they stood for.
 func (t *session) forgetLost(l *Layout, v *View) (loss string) {
+	bereft := t.shardsWithLosses(l, v)
 	for i := len(t.parts) - 1; i >= 0; i-- {
 		part := &t.parts[i]
 		alarmist := flaw.On(flaw.Alarmist) && !part.Exact && part.Shard == v.Shard && part.Position.Timeline < v.History.Timeline
-		if t.fateFor(l, v, part) != lineage.Lost && !alarmist {
+		sharesReport := slices.Contains(bereft, part.Shard) && t.mayBeLost(l.View(part.Shard), part)
+		if t.fateFor(l, v, part) != lineage.Lost && !sharesReport && !alarmist {
 			continue
 		}
 		wholeShard := !t.names(part) || l.overlaps(t.read.Key)

@@ -37,13 +37,7 @@ func unacknowledgedTicket(name string, lives time.Duration, streamsLate bool) Sc
 		w.awaitWrites(recoveryTime)
 		w.awaitCalm()
 		w.await(recoveryTime, w.unhealthy)
-		w.await(recoveryTime, func() string {
-			if c.alarms > 0 {
-				return ""
-			}
-			c.readNow(a)
-			return "the session has not been told of its loss"
-		})
+		c.awaitAlarm(a)
 	})
 }
 
@@ -63,4 +57,15 @@ func TestATicketWhoseCommitOnlyThePrimaryHadGetsNoOlderRow(t *testing.T) {
 			}
 		})
 	}
+}
+
+// awaitAlarm reads a key until the session is told of a loss.
+func (c *client) awaitAlarm(key *pgmodel.Key) {
+	c.world.await(recoveryTime, func() string {
+		if c.alarms > 0 {
+			return ""
+		}
+		c.readNow(key)
+		return "the session has not been told of its loss"
+	})
 }
