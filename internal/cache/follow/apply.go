@@ -76,6 +76,7 @@ func (s *Shard) skipTo(lsn wal.LSN, sameLog bool) {
 	s.dropShard(cutoff, "no keeper could continue the feed without a gap")
 	s.landmark, s.restart = origin.Landmark{}, origin.Restart{}
 	s.next.Applied, s.idle.lasts = max(s.next.Applied, lsn), false
+	s.next.Lineage.EndLull()
 	s.lastCommit, s.stamps = origin.Landmark{Through: s.next.Applied}, nil
 	s.publish()
 }

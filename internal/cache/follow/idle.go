@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
@@ -11,18 +12,18 @@ type idleness struct {
 	lasts bool
 }
 
-// noteIdleness takes a piece that has been applied. Only that of a joined stream is known to continue the log from before the fork.
-func (s *Shard) noteIdleness(feed *protocol.Feed, joined bool) {
-	if !s.idle.lasts {
-		return
-	}
+// noteIdleness takes a piece that has been applied from a position on. Only that of a joined stream is known to continue the log before it.
+func (s *Shard) noteIdleness(from wal.LSN, feed *protocol.Feed, joined bool) {
 	changed := max(feed.Last.Through, s.Facts.Since)
-	for i := range feed.Commits {
-		changed = max(changed, feed.Commits[i].End)
+	if n := len(feed.Commits); n > 0 {
+		changed = max(changed, feed.Commits[n-1].End)
+	}
+	if joined && s.namedFrom != 0 {
+		s.next.Lineage.NotePiece(from, feed.To, max(changed, s.namedFrom))
 	}
 	if changed > s.next.History.Began() {
 		s.idle.lasts = false
-	} else if joined {
+	} else if joined && s.idle.lasts {
 		s.idle.Through = max(s.idle.Through, feed.To)
 	}
 }

@@ -298,6 +298,7 @@ func (s *Shard) rewind(now clock.Instant, history wal.History, shared wal.LSN) {
 	}
 	v.History, s.historyAt, s.incarnation, s.mostDurable = history, now, protocol.Incarnation{}, 0
 	s.followed, s.verifiedRuns, s.idle = min(s.followed, shared), verifiedRuns{}, idleness{}
+	v.Lineage.EndLull()
 	s.lowerFloors(shared)
 	v.Applied, v.Settled, s.shown = min(v.Applied, shared), min(v.Settled, shared), min(s.shown, shared)
 	s.durable = slices.DeleteFunc(s.durable, func(seen sighting) bool { return seen.lsn > shared })

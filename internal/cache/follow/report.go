@@ -112,13 +112,14 @@ func (ks *Keepers) takeFeed(now clock.Instant, k *Link, report *protocol.Report)
 	}
 	wasBehind := ks.Behind(now)
 	ks.beforeFeed(now, feed)
+	applied := ks.shard.next.Applied
 	ks.shard.apply(now, feed)
 	ks.shard.namedFrom = report.NamedFrom
 	joined := k.stream.joined && feed.To == ks.shard.next.Applied
 	if joined {
 		ks.shard.noteLandmarks(feed)
 	}
-	ks.shard.noteIdleness(feed, joined)
+	ks.shard.noteIdleness(applied, feed, joined)
 	ks.afterFeed(now)
 	ks.readers.Fed(now, feed, wasBehind)
 	ks.unpolled += feed.Bytes

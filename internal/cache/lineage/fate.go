@@ -102,7 +102,7 @@ func (v *Log) judgeOfRun(r *run, part *token.Part, arrived clock.Instant) (Fate,
 		return Doubtful, end
 	case pastSafeFailover && !seam.Lacks(r.shared) && !g.confirmedPast(part, r.shared):
 		return Foreign, end
-	case pastFork && !part.Exact && g.idleAt(r, lsn): // A writer may have changed what no feed shows.
+	case pastFork && !part.Exact && (g.idleAt(r, lsn) || g.lullSpans(r, lsn)): // A writer may have changed what no feed shows.
 		return Foreign, end
 	case pastFork && flaw.On(flaw.Undone) && v.Quorum:
 		return Foreign, end

@@ -68,6 +68,8 @@ type Progress struct {
 	watching bool
 	// recalled is Unquorate in the account that the node started with.
 	recalled wal.LSN
+	// lull reaches as far as the feed.
+	lull lull
 }
 
 type run struct {
@@ -89,6 +91,8 @@ type run struct {
 	disinherited bool
 	// A dump has replaced what it wrote before floor.
 	floor wal.LSN
+	// lull is the last that this node saw.
+	lull lull
 }
 
 // RunType lets package lineage check that the board overlooks none of a run's fields.
@@ -96,7 +100,7 @@ var RunType = reflect.TypeFor[run]()
 
 // Advance notes news of the current run.
 func (g *Lineage) Advance(progress Progress) {
-	progress.Changed = g.progress.Changed
+	progress.Changed, progress.lull = g.progress.Changed, g.progress.lull
 	progress.recalled, progress.watching = g.progress.recalled, g.progress.watching
 	g.progress = progress
 	if len(g.notes) > 0 && g.notes[len(g.notes)-1].Made {
@@ -242,7 +246,7 @@ func (g *Lineage) edit() {
 	current := &g.runs[len(g.runs)-1]
 	current.Twin, current.NextXID = max(current.Twin, g.progress.Twin), g.progress.NextXID
 	current.NoteChange(g.progress.Changed)
-	current.Watched = g.progress.watching
+	current.Watched, current.lull = g.progress.watching, g.progress.lull
 	if g.progress.Idle.Through > current.Idle.Through {
 		current.Idle = g.progress.Idle
 	}
@@ -308,6 +312,7 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 	}
 	g.edit()
 	g.segmentBytes, g.progress.Changed = next.Segment, 0
+	g.EndLull()
 	current := run{Run: protocol.Run{Booted: next.Booted, History: g.history, Start: next.Start(g.history), Wrote: whole, Kept: whole, Clean: next.Recovered == 0, Rollbacks: next.Rollbacks},
 		name: token.IncarnationOf(next.Booted), member: next.Member}
 	if old := g.replaced; old != nil && g.upgrades(old, next) {

@@ -107,16 +107,3 @@ var budgets = map[string]check.Alarms{
 	"TestTicketsKeepThePromises/older_keepers": {check.Failover: 22, check.Restore: 114}, // 0, 43
 	"TestTicketsKeepThePromises/prepared":      {check.Failover: 22, check.Restore: 66},  // 4, 23
 }
-
-// ticketAlarms has the tests whose seeds with tickets can exceed the budget, by the known bug ticket-alarms. They fail above these ceilings.
-var ticketAlarms = map[string]check.Alarms{
-	"TestAFailoverToALaggingReplicaIsAdmittedHoweverLateItIsSeen/out_of_reach":                  {check.Failover: 33}, // 10
-	"TestAFailoverToALaggingReplicaIsAdmittedHoweverLateItIsSeen/while_no_node_runs":            {check.Failover: 32}, // 9
-	"TestAPreparedCommitOutlastsAPromotionThatForksLaterAndIsNamedFirst":                        {check.Failover: 74}, // 29
-	"TestAStoppedCopyThatPassesTheTokensUnseenIsReported":                                       {check.Restore: 118}, // 56
-	"TestLosses/a_failover_is_undone_in_favour_of_the_old_primary":                              {check.Restore: 35},  // 12
-	"TestTheInterlock/a_copy's_data_has_left_the_next_timeline_admitted":                        {check.Failover: 61}, // 15
-	"TestTheInterlock/a_keeper_that_cannot_write_the_record_reaches_the_new_primary":            {check.Failover: 21}, // 6
-	"TestTheInterlock/a_replica_follows_a_deposed_primary_that_has_taken_the_new_one's_history": {check.Failover: 35}, // 8
-	"TestTheInterlock/a_replica_is_lost_before_the_set-up_reaches_it":                           {check.Failover: 30}, // 10
-}

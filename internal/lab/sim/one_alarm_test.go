@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 )
@@ -36,4 +37,37 @@ var threeLostParts = ticketHistory("a failover takes a ticket's commit and two r
 func TestOneLossIsReportedOnceWhicheverKeysTheTokenNames(t *testing.T) {
 	t.Parallel()
 	keepsPromisesWithin(t, check.Alarms{check.Failover: slack}, threeLostParts, 20)
+}
+
+// readPastTheFork has a row filled in log that a failover will discard, after a rollback, and perhaps a write to that row.
+func readPastTheFork(written bool) Scenario {
+	return ticketHistory("a row is filled past the fork", onlyAsync, func(w *World, c *client, a, b, _ *pgmodel.Key) {
+		shard, primary, successor, _ := w.firstShard()
+		w.separateMember(successor, 5*second)
+		w.pass(10 * ms)
+		if written {
+			w.write(a)
+		}
+		c.takeTicket(shard, b).open.Abort()
+		w.pass(500 * ms)
+		for _, n := range w.nodes {
+			n.process.store.Update(a.Name, func(old memory.Meta, _ bool) (memory.Meta, []byte, memory.Action) { return old, nil, memory.Remove })
+		}
+		c.readNow(a)
+		w.pass(500 * ms)
+		w.crashMember(primary, 3*second)
+		w.promote(successor, ms)
+		for range 30 {
+			c.readNow(a)
+		}
+	})
+}
+
+func TestAReaderOfLogThatChangedNoRowLosesNothingWithIt(t *testing.T) {
+	t.Parallel()
+	failures, total := sweep(readPastTheFork(false), 1, 20, 20)
+	if len(failures) > 0 || total.Lost > 0 {
+		t.Errorf("%d alarms, and the failures %v", total.Lost, failures)
+	}
+	keepsPromises(t, readPastTheFork(true), 20)
 }

@@ -111,14 +111,7 @@ func keepsPromises(t *testing.T, s Scenario, seeds uint64, open ...openSeed) {
 	if *ticketsFlag == "none" || (*seedFlag != 0 && *ticketsFlag != "only") {
 		return
 	}
-	ceiling := budget
-	for doubt, most := range ticketAlarms[t.Name()] {
-		ceiling[doubt] = max(ceiling[doubt], most)
-	}
-	needless := keepsPromisesWithin(t, ceiling, s.WithTickets(), (seeds+3)/4)
-	if err := overBudget(budget, needless); err != nil && ceiling != budget {
-		t.Run("alarms beside tickets", func(t *testing.T) { knownbug.Expect(t, "ticket-alarms", err) })
-	}
+	keepsPromisesWithin(t, budget, s.WithTickets(), (seeds+3)/4)
 }
 
 func keepsPromisesWithin(t *testing.T, budget check.Alarms, s Scenario, seeds uint64, open ...openSeed) (needless check.Alarms) {

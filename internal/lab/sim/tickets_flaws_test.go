@@ -53,6 +53,7 @@ func TestEachFlawOfTicketsIsCaught(t *testing.T) {
 		{flaw.PendingEpoch, takeAfterTheTicket, staleRow},
 		{flaw.ListedDDL, ticketOfDDL, staleRow},
 		{flaw.ReplicasProof, unacknowledgedTickets[0], staleRow},
+		{flaw.AnyLull, readPastTheFork(true), silentLoss},
 		{flaw.NoRemainder, replacedByALostTicket, staleRow},
 	} {
 		t.Run(string(c.rule), func(t *testing.T) {
