@@ -55,8 +55,23 @@ It cannot go backwards, and `LOST` is judged by the lineage, which the file neve
 
 ### What it does not cover
 - A drop that etcd never got, or has lost, once every node that knew of it has stopped: see [its two histories](bugs/forgotten-drop.md).
-- A machine that is rolled back with its memory, and then writes records that end at the very same positions: a subscription's commit at M, or one that ends where the scout starts, if that is past M's stamp. A lapse has the same limits.
+- A machine that is rolled back with its memory, and then writes records that end at the very same positions: a subscription's commit at M, or one that ends where the scout starts, if that is past M's stamp. A lapse has the same limits. See [below](#a-rollback-with-memory).
 - Rows that were changed without WAL, as by editing files.
+
+### A rollback with memory
+The manual assumes that such a primary is restarted before it takes writes. A restart is enough: it begins another run, so a subscription's stamp no longer counts, and its first record comes before any transaction's.
+
+| The saved row 1 is right | It is wrong |
+| --- | --- |
+| Row 1 is updated, and a subscription's commit ends at M. A node saves its rows and stops. The log goes on. | The same, but the machine is then rolled back to before the update. Row 2 is updated instead, in as many bytes, and the same commit is applied again. |
+
+The run, the stamp, and all that a stream or a probe shows from M on are the same, and a stream cannot start earlier. So without scouts no node can tell. With them the assumption is a choice, and these were weighed and not built:
+
+- The commit's record also has the subscriber's own time. To put that in the file takes a survey for each save, and a new question to the keepers.
+- To refuse every subscription's stamp takes a survey for each load, which would end saved rows without scouts, and on every shard that a subscription feeds.
+- For the scout's start, a survey could require that each transaction which was running there has ended by M in the present log.
+
+A running node's lapse rests on the same stamps, so none of them would end the assumption.
 
 ## The review
 An independent tester (a model) read A to E against the code, and staged histories on real servers, comparing every row, absence and list with PostgreSQL.

@@ -160,8 +160,7 @@ An alarm that takes back only tickets whose commits were acknowledged and are ke
 
 Random faults find 12 of the 19 flaws. Six more went unfound in 300 seeds, and have histories of their own, as does `listed-ddl`.
 
-Six directed tests have many more needless alarms with tickets, such as 56 in 25 seeds against 4 in 100, and so budgets of their own. Each that we traced took back a position, mostly a reader's.
-Our guess is that tickets put records between the model's commits, so that more fills are dated past the last commit that survives. `TestRandomFaults` has about as many as before: 512 in 1,000 seeds, against 572.
+Six directed tests had many more needless alarms with tickets, such as 56 in 25 seeds against 4 in 100, for [three reasons](bugs/ticket-alarms.md) that are since mended. `TestRandomFaults` had about as many as before: 512 in 1,000 seeds, against 572.
 
 These new seeds had no wrong row, and no such alarm. The counts leave out the alarms that careless use or older keepers allow.
 

@@ -23,3 +23,6 @@ Such a node takes 8 s longer to stop.
 
 ## Still open
 The idle client. It sends no node anything before it dials the address at which none is left, so no node can redirect it. `TestAClientThatIsIdleWhileANodeStopsFailsNoRead`, in `test/clients`, is expected to fail with go-redis's defaults. One client failed a read in 2 of 9 runs, and one of 40 clients in 12 of 12.
+
+The tester's script, in which each client reads twice a second, fails now and then for that reason. In two rolls with 40 such clients, 7 reads found a stopped node's port closed, and one of them failed.
+Each of those clients had last sent that node a read 9.3 to 19.6 s before, which had been answered.

@@ -441,7 +441,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [row-after-lost](row-after-lost.md): A discarded row could follow its `LOST`
 - [TB1](TB1.md): Another store's node shed a session's token, or called it lost
 - [TE1](TE1.md): A false LOST while a dead replica was marked out
-- [ticket-alarms](ticket-alarms.md): Beside tickets, other tokens get more needless `LOST` (open)
+- [ticket-alarms](ticket-alarms.md): Beside tickets, other tokens got more needless `LOST`
 - [TKT3](TKT3.md): With no node, a restart gave a needless `LOST` after forty writes
 - [TT4](TT4.md): With another size of WAL segment, a restart or an upgrade gave a false `LOST`
 - [TT5](TT5.md): A node that misses the rollback of an upgrade reports older writes lost
