@@ -17,6 +17,8 @@ import (
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/span"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -100,7 +102,8 @@ func TestTheShortCutForHitsRepliesAsTheLongWayDoes(t *testing.T) {
 	many := strings.Repeat(" t:1 u:1 t:2", 2*prefetchBatch)
 	commands := encode("GET t:1", "GET t:2", "MGET u:1 t:2 t:1", "EXISTS t:1 t:2", "FCALL_RO get 1 u:2", "FCALL_RO get_many 0  t:1 t:2", "HELLO 3", "GET t:2", "MGET"+many)
 	frames := bytes.Join([][]byte{getFrame(1, "t:1"), getFrame(2, "t:2"), getFrame(3, "u:1"), getFrame(4, "t:1"),
-		wire.AppendGet(nil, &wire.Get{ID: 5, Mode: cache.Session, Key: []byte("u:2")})}, nil)
+		wire.AppendGet(nil, &wire.Get{ID: 5, Mode: cache.Session, Key: []byte("u:2")}),
+		wire.AppendGet(nil, &wire.Get{ID: 6, Mode: read.Spanned, Key: []byte("u:2"), Token: wire.AppendDemand(nil, new(span.Demand))})}, nil)
 
 	quick, long := c.connect(t, c.Cache), c.connect(t, nil)
 	compare := func(what string, input []byte, mostTries int64) {

@@ -13,4 +13,4 @@ A snapshot that needed a hit from another node was refused with "malformed frame
 The answer has the span again.
 
 ## Test
-"no snapshot is torn", in `clients/node/test/snapshots.test.ts`, and its twin in `clients/python`.
+`TestTheShortCutForHitsRepliesAsTheLongWayDoes`, in `internal/edge`; "no snapshot is torn", in `clients/node/test/snapshots.test.ts`, and its twin in `clients/python`.
