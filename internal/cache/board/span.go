@@ -17,7 +17,9 @@ import (
 // No such position may be compared with a replaced value's span. If the value is current past the record, that did not change it.
 // Otherwise its span is empty.
 func SpanFrom(version, through wal.LSN) wal.LSN {
-	if flaw.On(flaw.SpanLower) {
+	if flaw.On(flaw.SpanStart) {
+		return 0
+	} else if flaw.On(flaw.SpanLower) {
 		return min(version, through)
 	} else if version <= through {
 		return origin.LastWhole(version)

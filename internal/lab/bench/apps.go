@@ -103,26 +103,35 @@ func localShare(target traffic.Target) (share report.LocalShare) {
 	return share
 }
 
-func (a apps) pick() *freshet.Client { return a[rand.IntN(len(a))].client.Load() }
+// Client implements traffic.Clients.
+func (a apps) Client() *freshet.Client { return a[rand.IntN(len(a))].client.Load() }
+
+// Reread implements traffic.Clients.
+func (a apps) Reread() (sum uint64) {
+	for _, one := range a {
+		sum += one.client.Load().Stats().Reread
+	}
+	return sum
+}
 
 func (a apps) Get(ctx context.Context, key string) (freshet.Row, error) {
-	return a.pick().Get(ctx, key)
+	return a.Client().Get(ctx, key)
 }
 
 func (a apps) GetStrict(ctx context.Context, key string) (freshet.Row, error) {
-	return a.pick().GetStrict(ctx, key)
+	return a.Client().GetStrict(ctx, key)
 }
 
 func (a apps) GetMany(ctx context.Context, keys []string) []freshet.Result {
-	return a.pick().GetMany(ctx, keys)
+	return a.Client().GetMany(ctx, keys)
 }
 
 func (a apps) GetAsync(ctx context.Context, key string, done freshet.Callback) {
-	a.pick().GetAsync(ctx, key, done)
+	a.Client().GetAsync(ctx, key, done)
 }
 
 func (a apps) GetManyAsync(ctx context.Context, keys []string, each freshet.ManyCallback) {
-	a.pick().GetManyAsync(ctx, keys, each)
+	a.Client().GetManyAsync(ctx, keys, each)
 }
 
 // Watch implements traffic.Watcher.
@@ -132,7 +141,7 @@ func (a apps) Watch(ctx context.Context, key string) iter.Seq2[freshet.Row, erro
 
 func (a apps) NewSession() traffic.Session {
 	if len(a) == 1 && !a[0].restarts {
-		return a.pick().NewSession()
+		return a.Client().NewSession()
 	}
 	return &traveller{apps: a}
 }
@@ -143,7 +152,7 @@ func (a apps) Save(session traffic.Session) string {
 }
 
 // Resume implements traffic.Portable.
-func (a apps) Resume(saved string) (traffic.Reader, error) { return a.pick().ResumeSession(saved) }
+func (a apps) Resume(saved string) (traffic.Reader, error) { return a.Client().ResumeSession(saved) }
 
 // traveller is a session whose calls go to any application. It holds only the tokens that they
 // return, as the caller of a service does.
@@ -163,7 +172,7 @@ type visit struct {
 
 func (t *traveller) visit() visit {
 	sent := t.tokens.Begin()
-	session, err := t.apps.pick().ResumeSession(sent.Text)
+	session, err := t.apps.Client().ResumeSession(sent.Text)
 	if err != nil {
 		panic("a session's own token is refused: " + err.Error())
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/bench/traffic"
 	"github.com/freshet/freshet/internal/lab/bench/trips"
 	"github.com/freshet/freshet/internal/lab/bench/watch"
+	"github.com/freshet/freshet/internal/lab/sandbox"
 	"github.com/freshet/freshet/internal/lab/workload"
 )
 
@@ -77,7 +78,7 @@ func newGenerator(d Driving, run report.Run, w *workload.Workload, number int, r
 	heapOnce.Do(func() { _ = prepareHeap(expectedHeap(w, run)) }) // Small pages work too.
 	moves := slices.ContainsFunc(w.Timetable(run.Shards, run.Nodes), func(f workload.Fault) bool { return f.Do == workload.RangeMove })
 	return traffic.New(traffic.Options{
-		Workload: w, Router: router, Tick: d.Tick, Blocking: d.Blocking, Breakdown: d.Breakdown, Apps: d.Apps, Local: run.Local, Lossy: run.Async && !moves,
+		Workload: w, Router: router, Buckets: run.Shards * sandbox.BucketsPerShard, Tick: d.Tick, Blocking: d.Blocking, Breakdown: d.Breakdown, Apps: d.Apps, Local: run.Local, Lossy: run.Async && !moves,
 		Share: trips.Share{Shards: run.Shards, Generator: number, Generators: run.Generators, Loaded: w.Data.Active + w.Data.Cold},
 	})
 }
@@ -108,7 +109,7 @@ func drive(ctx context.Context, d Driving, g *traffic.Generator, run report.Run,
 	g.Checker.Sweep(g.Now())
 	return &report.Record{
 		Run: run, Parts: []string{fmt.Sprintf("generator %d", g.Share.Generator)},
-		Traffic: tally, CPU: report.CPU{Bench: atEnd - atZero}, LocalReads: localShare(g.Target()).Since(localAtZero),
+		Traffic: tally, Groups: g.Groups(), CPU: report.CPU{Bench: atEnd - atZero}, LocalReads: localShare(g.Target()).Since(localAtZero),
 	}, err
 }
 

@@ -80,6 +80,10 @@ func TestEachMissingRuleShowsAsItsViolation(t *testing.T) {
 		{"horizon", strings.Replace(small(lag), sessionShares, "token_share: 0", 1), check.BoundedStaleness},
 		{"token", small(lag), check.ReadYourWrites},
 		{"watch-round", strings.Replace(small(lag+", no_scouts: true, watches: {count: 200}"), sessionShares, "token_share: 0", 1), check.SilentWatch},
+		// Here too the stream cannot carry the rows, so each is filled at a moment of its own.
+		{"span-start", small(`origin_limit: 4000, duration_s: 4,
+			data: {active: 2, cold: 0, absent: 0, row_bytes: [{share: 1, min: 5000, max: 5000}]}, reads: {rate: 50, zipf: 0}, writes: {rate: 5, zipf: 0},
+			transactions: {groups: 1, zipf: 0, writes: 100, snapshots: 500}`), check.TornSnapshot},
 		{"limit", small(strings.Replace(ordinary, "origin_limit: 1000", "origin_limit: 20", 1) + "duration_s: 2"), check.OriginLimit},
 		// Each write leaves a large body unchanged, so the stream cannot carry the row, and the
 		// next write races with its refill.
@@ -123,9 +127,10 @@ func TestWatchesKeepTheirPromiseThroughFailoverBulkAndMove(t *testing.T) {
 }
 
 // This is a test of answers. Pass would also ask whether the machine let the generator keep time.
-func TestLookupsStayRightThroughFailoverBulkAndMove(t *testing.T) {
+func TestLookupsAndSnapshotsStayRightThroughFailoverBulkAndMove(t *testing.T) {
 	handlers := strings.Replace(ordinary, "multi_share: 0.2", "multi_share: 0.2, chain_share: 0.1", 1)
 	result := run(t, bench.Local{Shards: 2, LocalReads: runtime.GOOS == "linux", Driving: bench.Driving{Apps: 2}, Workload: small(handlers + `
+		transactions: {groups: 20, zipf: 0.8, writes: 50, snapshots: 200, causal: 50},
 		lookups: {key_share: 0.2, where_share: 0.3, order_share: 0.3, limit: 5}, duration_s: 6, faults: [
 		{at_s: 0, do: bulk_txn, shard: 1, rows: 2100},
 		{at_s: 0.5, do: primary_crash, shard: 0, promote_after_s: 0.5},
@@ -133,6 +138,8 @@ func TestLookupsStayRightThroughFailoverBulkAndMove(t *testing.T) {
 		{at_s: 3, do: add_column, shards: [0, 1]}]`)})
 	judged := slices.Collect(maps.Values(result.Findings.Lookups))
 	exercised := len(judged) == 3 && slices.Min(judged) > 0 && slices.Max(result.Record.Origin[1].Surcharge) > 0
+	snapshots := result.Record.Groups.Of(check.Snapshot)
+	exercised = exercised && result.Record.Groups.Writes > 0 && snapshots.Calls > snapshots.Refused
 	ran := slices.DeleteFunc(slices.Clone(result.Record.Faults), func(f report.FaultRun) bool { return f.Error != "" })
 	complete := len(ran) == 4 && len(result.Record.Problems) == 0
 	if result.Violations > 0 || !exercised || !complete {

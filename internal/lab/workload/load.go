@@ -123,7 +123,7 @@ func (w *Workload) UnmarshalYAML(y *yaml.Node) error {
 	}
 	return decode(y, (*plain)(w), "a workload", keys{
 		"name seed warmup_s duration_s min_shards min_nodes origin_limit cache_mb data reads writes sessions",
-		"timeout_ms hedge_after_ms shared_cpus save_rows no_scouts wal_keep_mb peer_round_trip_ms copies lookups watches phases faults random_faults expect",
+		"timeout_ms hedge_after_ms shared_cpus save_rows no_scouts wal_keep_mb peer_round_trip_ms copies lookups watches transactions phases faults random_faults expect",
 	})
 }
 
@@ -201,6 +201,10 @@ func (w *Workload) check() error {
 	p.unless(r.ChainLength >= 1, "reads.chain_length must be at least 1")
 	p.unless(r.MultiShare+r.ChainShare+r.StrictShare+s.RepeatShare+s.AfterWriteShare <= 1+slack, "multi_share, chain_share, strict_share, repeat_share and after_write_share add up to more than 1")
 	p.unless(s.AfterWriteShare*r.Rate <= w.Writes.Rate+slack, "sessions.after_write_share asks for more reads than there are writes")
+	if t := w.Transactions; t != nil {
+		p.unless(t.Groups >= 1 && t.Rows >= 2 && t.Rows <= 1024, "transactions needs at least 1 of groups, and 2 to 1,024 rows")
+		p.unless(!w.RestartsApps(), "transactions cannot be counted through an apps_restart")
+	}
 	if l := w.Lookups; l != nil {
 		p.unless(l.Share() <= 1+slack, "the shares of lookups add up to more than 1")
 		p.unless(leastLimit <= l.Limit && l.Limit <= mostLimit, "lookups.limit is %d; use %d to %d", l.Limit, leastLimit, mostLimit)

@@ -48,6 +48,7 @@ type Workload struct {
 	Writes       Writes        `yaml:"writes"`
 	Lookups      *Lookups      `yaml:"lookups"`
 	Watches      *Watches      `yaml:"watches"`
+	Transactions *Transactions `yaml:"transactions"`
 	Sessions     Sessions      `yaml:"sessions"`
 	Phases       []Phase       `yaml:"phases"`
 	Faults       []Fault       `yaml:"faults"`
@@ -202,6 +203,10 @@ func (w *Workload) Scaled(scale float64) *Workload {
 	s.Phases, s.Faults = slices.Clone(w.Phases), slices.Clone(w.Faults)
 	counts := []*int{&s.OriginLimit, &s.Data.Active, &s.Data.Cold, &s.Data.Absent, &s.Sessions.Count}
 	rates := []*float64{&s.CacheMB, &s.Reads.Rate, &s.Writes.Rate}
+	if w.Transactions != nil {
+		t := *w.Transactions
+		s.Transactions, counts, rates = &t, append(counts, &t.Groups), append(rates, &t.Writes, &t.Snapshots, &t.Causal, &t.MultiGets)
+	}
 	for i := range s.Phases {
 		rates = append(rates, &s.Phases[i].HotReads, &s.Phases[i].HotWrites, &s.Phases[i].ScanReads)
 	}

@@ -21,7 +21,7 @@ func (c *Checker) NewAudit() *Audit { return &Audit{c: c, found: make([]bool, le
 // Stored checks a row of the store. Calls for different rows may be concurrent.
 func (a *Audit) Stored(id trips.ID, rev trips.Rev, status string, bodyBytes int) {
 	k, ours := a.c.Share.KeyOf(id)
-	if !ours {
+	if !ours || id >= trips.FirstGrouped {
 		return
 	}
 	var v trips.Version

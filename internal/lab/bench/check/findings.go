@@ -11,6 +11,8 @@ const (
 	NeverWritten     Promise = "never_written"
 	StrictRead       Promise = "strict_read"
 	Linearizability  Promise = "linearizability"
+	TornSnapshot     Promise = "torn_snapshot"
+	CausalReads      Promise = "causal_reads"
 	FalseLoss        Promise = "false_loss"
 	OriginLimit      Promise = "origin_limit"
 	TierWrite        Promise = "tier_write"

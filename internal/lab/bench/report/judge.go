@@ -102,6 +102,7 @@ func Judge(r *Record) (*Result, error) {
 	res.followPeriods(w)
 	res.WarmAfter = r.warmAfter(AllShards, -w.Warmup.Duration(), end)
 	res.checkLoad(w, total)
+	res.checkGroups(w)
 	for i, e := range w.Expect {
 		res.checkExpect(e, &t.Windows[i], cmp.Or(e.To, w.Duration))
 	}

@@ -65,6 +65,9 @@ func (res *Result) String() string {
 	if f := res.Findings; f.Linearized+f.Undecided > 0 {
 		line("porcupine", "%d sampled strict reads linearizable, %d undecided", f.Linearized, f.Undecided)
 	}
+	for _, text := range res.Record.Groups.lines() {
+		line("groups", "%s", text)
+	}
 	var judged []string
 	for _, name := range slices.Sorted(maps.Keys(res.Findings.Lookups)) {
 		judged = append(judged, fmt.Sprintf("%d of %s", res.Findings.Lookups[name], name))

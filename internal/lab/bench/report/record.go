@@ -61,6 +61,7 @@ type Record struct {
 	// Parts names the generators and hosts that contributed.
 	Parts    []string       `json:"parts"`
 	Traffic  *Tally         `json:"traffic,omitempty"`
+	Groups   Groups         `json:"groups,omitzero"`
 	Origin   []OriginReads  `json:"origin,omitempty"`
 	Faults   []FaultRun     `json:"faults,omitempty"`
 	Findings check.Findings `json:"findings"`
@@ -145,6 +146,7 @@ func Merge(parts []*Record) (*Record, error) {
 		whole.Faults = append(whole.Faults, part.Faults...)
 		whole.Samples = append(whole.Samples, part.Samples...)
 		whole.Problems = append(whole.Problems, part.Problems...)
+		whole.Groups.merge(&part.Groups)
 		whole.Findings.Merge(part.Findings)
 		whole.LocalReads = whole.LocalReads.Add(part.LocalReads)
 		whole.CPU.Nodes += part.CPU.Nodes

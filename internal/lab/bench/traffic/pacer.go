@@ -49,6 +49,9 @@ func (g *Generator) Run(ctx context.Context) (*report.Tally, error) {
 	for _, helper := range g.helpers {
 		others.Go(func() { helper.pace(ctx) })
 	}
+	if g.groups != nil {
+		others.Go(func() { g.groups.run(ctx) })
+	}
 	sending, stop := context.WithCancel(ctx)
 	others.Go(func() { g.handOver(sending) })
 	whole := report.NewTally(g.Workload, g.Share.Shards)

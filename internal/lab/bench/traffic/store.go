@@ -136,7 +136,7 @@ func (s *store) warm(ctx context.Context, share trips.Share) error {
 			last, beyond := (share.Loaded-1)*share.Shards+shard, share.Loaded*share.Shards+shard
 			err := s.transact(ctx, first, "BEGIN", func(ctx context.Context, tx pgx.Tx) error {
 				var highest int
-				if err := tx.QueryRow(ctx, "SELECT coalesce(max(id), -1) FROM trips").Scan(&highest); err != nil {
+				if err := tx.QueryRow(ctx, "SELECT coalesce(max(id), -1) FROM trips WHERE id < $1", trips.FirstGrouped).Scan(&highest); err != nil {
 					return err
 				}
 				if highest < last || highest >= beyond {

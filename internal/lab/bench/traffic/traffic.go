@@ -76,6 +76,8 @@ type Options struct {
 	Workload *workload.Workload
 	Share    trips.Share
 	Router   Router
+	// Buckets is the store's number of them.
+	Buckets int
 	// Tick is how often the pacer wakes. It adds half of itself to the mean latency.
 	Tick time.Duration
 	// Apps is how many applications the target stands for.
@@ -98,6 +100,7 @@ type Generator struct {
 
 	content  *trips.Content
 	stops    *stops.Script // nil with no look-ups
+	groups   *groups       // nil with no transactions
 	target   Target
 	sessions []session
 	store    *store
@@ -214,7 +217,10 @@ func (g *Generator) Connect(ctx context.Context, target Target) error {
 	for i := range g.sessions {
 		g.sessions[i].Session = target.NewSession()
 	}
-	return g.store.warm(ctx, g.Share)
+	if err := g.store.warm(ctx, g.Share); err != nil || g.Workload.Transactions == nil {
+		return err
+	}
+	return g.loadGroups(ctx)
 }
 
 // Target returns what Connect was given.

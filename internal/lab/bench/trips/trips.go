@@ -15,6 +15,9 @@ import (
 // ID is a row's primary key. A row begins on shard ID % shards.
 type ID int64
 
+// FirstGrouped is below the rows of a workload's transactions, and above all others.
+const FirstGrouped ID = 1 << 40
+
 // CacheKey returns the key under which a cache holds the row.
 func (id ID) CacheKey() string { return TripRow.CacheKey(id) }
 
