@@ -95,10 +95,7 @@ func (s *waiting) await(now clock.Instant, w *waiter, key string, bucket keyspac
 			w.patience = now.Add(s.keepers.FeedPatience())
 		}
 	}
-	if s.awaitsFeedAlone(w, key) {
-		s.watchFeed(wq)
-		w.patience = w.deadline
-	}
+	s.leavesToFeed(w, wq)
 	s.fills.seekFill(now, wq)
 }
 
@@ -188,7 +185,7 @@ func (s *waiting) rejects(w *waiter, key string, bucket keyspace.Bucket) bool {
 }
 
 func (s *waiting) answerFromMemory(w *waiter, slot keyspace.Slot) bool {
-	if w.isReread() && s.answerFromReplaced(w, slot) {
+	if w.isReread() && s.answerFromReplaced(w) {
 		return true
 	}
 	ref, ok := s.cache.memory.Peek(w.Key)

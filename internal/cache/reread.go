@@ -3,7 +3,6 @@ package cache
 import (
 	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/model/flaw"
-	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
 // A reread is a snapshot's read of a key at a position: see package span. It always takes its shard's lock, which guards the replaced values.
@@ -12,10 +11,10 @@ func (r *Read) isReread() bool { return r.Demand.At != 0 }
 
 // answerFromReplaced answers a reread with a value that the feed has since replaced, and reports whether it did.
 // It comes before each look at the key's entry.
-func (s *waiting) answerFromReplaced(w *waiter, slot keyspace.Slot) bool {
+func (s *waiting) answerFromReplaced(w *waiter) bool {
 	w.rechecked = s.feed.Rechecked(w.Key)
 	var pass fresh.Pass
-	row, ok := s.feed.Replaced(slot, w.terms(), &pass)
+	row, ok := s.feed.Replaced(w.terms(), &pass)
 	if ok {
 		answer := Answer{Row: row}
 		answer.decide(&pass)
@@ -28,4 +27,14 @@ func (s *waiting) answerFromReplaced(w *waiter, slot keyspace.Slot) bool {
 // A fill would be from a later position still, for which the snapshot's other keys would then have to be filled too.
 func (s *waiting) awaitsFeedAlone(w *waiter, key string) bool {
 	return w.isReread() && w.need <= w.Demand.At+1 && s.feed.Tracks(key) && !flaw.On(flaw.SpanFills)
+}
+
+// leavesToFeed has such a reread ask for no fill, and reports whether it is one.
+func (s *waiting) leavesToFeed(w *waiter, wq *queue) bool {
+	if !s.awaitsFeedAlone(w, wq.key) {
+		return false
+	}
+	s.watchFeed(wq)
+	w.patience = w.deadline
+	return true
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/freshet/freshet/internal/cache"
@@ -136,7 +135,6 @@ func (s *connection) trySnapshot(keys [][]byte, sessionToken []byte) *cache.Answ
 	if asks, _ := quick.rounds.Next(0); len(asks) > 0 || !s.makeRoom(len(whole.Row)) {
 		return nil
 	}
-	s.server.counters.snapshots.Add(s.stripe, 1)
 	whole.Row, whole.Token = whole.Row[:len(whole.Row)-1], append(whole.Token[:0], next...)
 	return whole
 }
@@ -163,7 +161,9 @@ type snapshot struct {
 	behalf          read.Behalf
 	began, deadline clock.Instant
 	answers         []cache.Answer
-	missing         sync.WaitGroup
+	// answered has one element for each answer of this node's, and closed ends with the connection or the server.
+	answered chan struct{}
+	closed   <-chan struct{}
 }
 
 func (s *connection) awaitSnapshot(w *waiter, keys [][]byte, sessionToken []byte, wait time.Duration) {
@@ -179,6 +179,7 @@ func (s *connection) awaitSnapshot(w *waiter, keys [][]byte, sessionToken []byte
 		return
 	}
 	forwards := s.forwardsContext()
+	n.answered, n.closed = make(chan struct{}, len(keys)), forwards.Done()
 	s.server.tasks.Go(func() {
 		ctx, cancel := context.WithTimeout(forwards, wait)
 		defer cancel()
@@ -190,13 +191,10 @@ func (s *connection) awaitSnapshot(w *waiter, keys [][]byte, sessionToken []byte
 func (n *snapshot) settle(ctx context.Context) cache.Answer {
 	var rounds span.Rounds
 	n.answers = make([]cache.Answer, len(n.keys))
-	n.server.counters.snapshots.Add(0, 1)
 	for asks := rounds.Begin(len(n.keys)); len(asks) > 0; {
-		if rounds.Round() == 2 {
-			n.server.counters.reread.Add(1)
-		}
-		n.ask(ctx, asks)
-		if failure := n.failure(); failure != nil {
+		if !n.ask(ctx, asks) {
+			return cache.Answer{Status: cache.Refused, Cause: read.Overload, Reason: "the node is stopping"}
+		} else if failure := n.failure(); failure != nil {
 			return *failure
 		}
 		for _, ask := range asks {
@@ -210,15 +208,14 @@ func (n *snapshot) settle(ctx context.Context) cache.Answer {
 	return n.whole()
 }
 
-// ask makes one round: on this node if that serves the key, and otherwise on others.
-func (n *snapshot) ask(ctx context.Context, asks []span.Ask) {
+// ask makes one round: on this node if that serves the key, and otherwise on others. It reports false if nobody waits for the result any more.
+func (n *snapshot) ask(ctx context.Context, asks []span.Ask) bool {
 	options, r := &n.server.options, n.read
 	r.Arrived = clock.Now()
 	for _, ask := range asks {
 		r.Key, r.Demand = []byte(n.keys[ask.Index]), ask.Demand
 		part := &snapshotPart{snapshot: n, answer: &n.answers[ask.Index], metered: options.Meter.Begin(r.Key, r.Mode, r.Arrived)}
 		r.Room = part
-		n.missing.Add(1)
 		var answer cache.Answer
 		switch {
 		case options.Cache.Try(&r, &answer):
@@ -232,7 +229,13 @@ func (n *snapshot) ask(ctx context.Context, asks []span.Ask) {
 	if options.AfterMisses != nil {
 		options.AfterMisses()
 	}
-	n.missing.Wait()
+	for range asks {
+		select {
+		case <-n.answered:
+		case <-n.closed:
+			return false
+		}
+	}
 
 	remote := slices.DeleteFunc(slices.Clone(asks), func(ask span.Ask) bool { return n.answers[ask.Index].Status != cache.Elsewhere })
 	if len(remote) > 0 && options.ForwardSpans != nil {
@@ -241,6 +244,7 @@ func (n *snapshot) ask(ctx context.Context, asks []span.Ask) {
 			(&snapshotPart{snapshot: n, answer: &n.answers[i]}).keep(answer)
 		})
 	}
+	return true
 }
 
 // snapshotPart is the cache's Caller and Room for one read of a snapshot.
@@ -262,7 +266,7 @@ func (p *snapshotPart) Answer(answer cache.Answer) {
 	if p.keep(answer); answer.Status != cache.Elsewhere {
 		p.server.options.Meter.End(p.metered, p.answer.Status, p.answer.Cause)
 	}
-	p.missing.Done()
+	p.answered <- struct{}{}
 }
 
 func (p *snapshotPart) keep(answer cache.Answer) {

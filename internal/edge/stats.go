@@ -17,8 +17,6 @@ type Stats struct {
 
 	// Requests counts commands and frames.
 	Requests uint64
-	// Snapshots counts those whose rounds this node made, and Reread those that took more than one.
-	Snapshots, Reread uint64
 	// Shed counts reads refused for one of the server's own limits, and those that Go clients shed for it.
 	Shed uint64
 	// TurnedAway counts connections over the limit.
@@ -30,9 +28,9 @@ type Stats struct {
 }
 
 type counters struct {
-	accepted, waiting, background               atomic.Int64
-	requests, snapshots                         striped.Counter
-	reread, shed, evicted, turnedAway, timedOut atomic.Uint64
+	accepted, waiting, background       atomic.Int64
+	requests                            striped.Counter
+	shed, evicted, turnedAway, timedOut atomic.Uint64
 }
 
 // Stats returns the current figures.
@@ -46,8 +44,6 @@ func (s *Server) Stats() Stats {
 		Connections: len(s.links),
 		Waiting:     int(c.waiting.Load()),
 		Requests:    c.requests.Load(),
-		Snapshots:   c.snapshots.Load(),
-		Reread:      c.reread.Load(),
 		Shed:        c.shed.Load(),
 		TurnedAway:  c.turnedAway.Load(),
 		Evicted:     c.evicted.Load(),

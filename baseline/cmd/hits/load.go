@@ -103,6 +103,9 @@ func (c *client) await(batch int) {
 			c.rest(c.replies)
 		}
 	}
+	if c.last != nil {
+		c.last(c.replies)
+	}
 }
 
 // result is what one turn of a server came to.

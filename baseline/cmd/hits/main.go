@@ -25,7 +25,7 @@ var (
 	programs = pflag.StringSlice("freshet", []string{"bin/freshet"}, "the Freshet programs to compare")
 	peers    = pflag.StringSlice("peers", []string{"valkey", "memcached"}, "the peers, with the first of which all are compared")
 	parts    = pflag.StringSlice("parts", []string{"cost", "tail"}, "cost: CPU time for a hit; tail: waits beside a feed")
-	spoken   = pflag.StringSlice("protocols", []string{"get", "frames", "frames+token"}, "for the cost of Freshet's hits; also mget and get+token")
+	spoken   = pflag.StringSlice("protocols", []string{"get", "frames", "frames+token"}, "for the cost of Freshet's hits; also mget, get+token, get_many, get_snapshot and frames+span")
 	batches  = pflag.IntSlice("batches", []int{1, 10, 32}, "reads in a batch, for the cost")
 	rows     = pflag.Int("rows", 3_000_000, "rows, for the cost")
 	cores    = pflag.Int("cores", 1, "the servers' processors, for the cost")

@@ -12,6 +12,7 @@ import (
 	"github.com/freshet/freshet/internal/edge/resp"
 	"github.com/freshet/freshet/internal/edge/wire"
 	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/span"
 )
 
 // protocol is one way to ask a server for rows.
@@ -26,6 +27,8 @@ type protocol struct {
 	row func(*bufio.Reader) []byte
 	// rest, if set, reads what follows a row.
 	rest func(*bufio.Reader) []byte
+	// last, if set, reads what follows a batch's rows.
+	last func(*bufio.Reader) []byte
 	// set, if the server takes writes, gets a reply of one line.
 	set func(dst, key, row []byte) []byte
 }
@@ -66,11 +69,35 @@ var protocols = map[string]protocol{
 		},
 		row: readAnswer,
 	},
+	"frames+span": {
+		greeting: wire.AppendUpgrade(nil, ""),
+		get: func(dst, key, token []byte) []byte {
+			field := append(wire.AppendDemand(make([]byte, 0, 256), new(span.Demand)), token...)
+			return wire.AppendGet(dst, &wire.Get{Key: key, Mode: read.Spanned, Token: field, Wait: time.Second})
+		},
+		row: readAnswer,
+	},
+	"get_many":     callOfMany("get_many"),
+	"get_snapshot": callOfMany("get_snapshot"),
 	"meta": {
 		get: func(dst, key, _ []byte) []byte { return append(append(append(dst, "mg "...), key...), " v\r\n"...) },
 		row: func(r *bufio.Reader) []byte { return readSized(r, "VA ") },
 		set: func(dst, key, row []byte) []byte { return fmt.Appendf(dst, "ms %s %d\r\n%s\r\n", key, len(row), row) },
 	},
+}
+
+// callOfMany reads a batch by one call of a function, in a new session.
+func callOfMany(function string) protocol {
+	return protocol{
+		open: func(dst []byte, keys int) []byte {
+			w := resp.Writer{Buf: dst}
+			w.Array(4 + keys)
+			w.Text("FCALL_RO", function, "0", "")
+			return w.Buf
+		},
+		get: func(dst, key, _ []byte) []byte { return appendBulk(dst, key) },
+		row: readBulk, last: readBulk,
+	}
 }
 
 func appendBulk(dst, value []byte) []byte {

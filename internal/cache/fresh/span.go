@@ -59,19 +59,19 @@ func (l *Layout) satisfySpan(v *View, e *Evidence, r *Read, into *span.Span) boo
 
 // Until returns the evidence of a tracked entry that a commit is about to replace, unless the value may already reflect that commit.
 // Only a stream's commit says just where its keys changed. A scout may give many as one.
-func (e Evidence) Until(commit *origin.Commit) (_ Evidence, ok bool) {
+func (e Evidence) Until(commit wal.LSN, stamp origin.Stamp) (_ Evidence, ok bool) {
 	e.stored, e.lastsTo = false, e.through
-	if commit.Stamp != 0 || flaw.On(flaw.ReplacedSummary) {
-		e.lastsTo = commit.End - 1
+	if stamp != 0 || flaw.On(flaw.ReplacedSummary) {
+		e.lastsTo = commit - 1
 	}
 	if flaw.On(flaw.Replaced) {
-		e.lastsTo = commit.End
+		e.lastsTo = commit
 	}
-	return e, e.version.LSN < commit.End && !origin.WithinRecord(board.SpanFrom(e.version.LSN, e.through))
+	return e, e.version.LSN < commit && !origin.WithinRecord(board.SpanFrom(e.version.LSN, e.through))
 }
 
-// TrueAt reports whether a position is in the span of a replaced value.
-func (e *Evidence) TrueAt(at wal.LSN) bool { return e.version.LSN <= at && at <= e.lastsTo }
+// LastsTo returns where the span of a replaced value ends.
+func (e *Evidence) LastsTo() wal.LSN { return e.lastsTo }
 
 // missesMove reports whether a causal read of a value with a horizon may lack the rest of a transaction that the session saw on another shard:
 //

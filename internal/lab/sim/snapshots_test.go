@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -147,24 +148,27 @@ func TestHistoriesOfSnapshots(t *testing.T) {
 	}
 }
 
-// hotRows has each of eight rows written 300 times a second, by commits of its own, while a client makes snapshots of them all.
-// No node holds every row, and each hears of the writes after a delay of its own. The faults of Play are none.
-func hotRows(counts func(SnapshotCounts)) Scenario {
+// hotRows has rows written so many times a second while a client makes snapshots of them all. No node holds every row, and nothing fails.
+// Either eight rows have commits of their own, or four have one commit, of which the stream cannot carry the rows.
+func hotRows(large bool, rate int, counts func(SnapshotCounts)) Scenario {
 	setup := func(*virtual.Loop) Setup {
-		return Setup{Shards: []pgmodel.Kind{pgmodel.Quorum}, Nodes: 6, Registered: true, Buckets: 4, Keys: 8, OriginLimit: 2000, StoreBytes: 1 << 20,
+		return Setup{Shards: []pgmodel.Kind{pgmodel.Quorum}, Nodes: 6, Registered: true, Buckets: 4, Keys: 8, OriginLimit: 4000, StoreBytes: 1 << 20,
 			Clients: 1, Think: time.Hour}
 	}
 	return Scenario{"hot rows", setup, func(w *World) {
 		w.pass(2 * second)
-		until, reader := w.Now()+2*second, w.clients[0]
-		for _, key := range w.store.Keys {
-			w.Until(second/300+w.Between(0, ms/10), func() bool {
-				w.store.Shards[0].Primary.Write([]*pgmodel.Key{key}, func(pgmodel.Receipt) { w.counts.Writes++ })
+		until, reader, keys, together := w.Now()+2*second, w.clients[0], w.store.Keys, 1
+		if large {
+			keys, together, w.store.Shards[0].LargeRows = keys[:4], 4, true
+		}
+		for written := range slices.Chunk(keys, together) {
+			w.Until(second/time.Duration(rate)+w.Between(0, ms/10), func() bool {
+				w.store.Shards[0].Primary.Write(written, func(pgmodel.Receipt) { w.counts.Writes++ })
 				return w.Now() >= until
 			})
 		}
-		w.Until(20*ms, func() bool {
-			reader.snapshot(reader.aside(), w.store.Keys)
+		w.Until(10*ms, func() bool {
+			reader.snapshot(reader.aside(), keys)
 			return w.Now() >= until
 		})
 		w.pass(3 * second)
@@ -174,11 +178,13 @@ func hotRows(counts func(SnapshotCounts)) Scenario {
 
 func TestNoSnapshotOfHotRowsIsRefused(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(3) {
-		s := hotRows(func(c SnapshotCounts) {
-			t.Logf("%+v", c)
+	for seed := range uint64(6) {
+		// Large rows are filled one by one, so they agree only if their commits are further apart than their fills.
+		large, rate := seed%2 == 1, []int{300, 30}[seed%2]
+		s := hotRows(large, rate, func(c SnapshotCounts) {
+			t.Logf("seed %d, large %t: %+v", seed, large, c)
 			if c.Refused > 0 || c.Reread == 0 {
-				t.Errorf("seed %d: some must be read again, and none refused: %+v", seed, c)
+				t.Errorf("seed %d: some must be read again, and none refused", seed)
 			}
 		})
 		if violation := s.Run(seed, nil).Violation; violation != nil {

@@ -38,7 +38,7 @@ func (a *Audit) Stored(id trips.ID, rev trips.Rev, status string, bodyBytes int)
 // StoredStops checks all the stops that the store has for a trip. Calls may be concurrent.
 func (a *Audit) StoredStops(id trips.ID, stored []stops.Stop) {
 	k, ours := a.c.Share.KeyOf(id)
-	if !ours {
+	if !ours || id >= trips.FirstGrouped {
 		return
 	}
 	v, certain := trips.Version{}, true

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/lab/bench/check"
@@ -141,11 +142,9 @@ func (s *groups) write(group *check.Group, due time.Duration) {
 	defer cancel()
 	group.Writing()
 	var rev int64
-	err := s.store.transact(ctx, group.IDs[0], "BEGIN", func(ctx context.Context, tx pgx.Tx) error {
-		if err := tx.QueryRow(ctx, writeGroup, group.IDs, trips.Statuses[:]).Scan(&rev); err != nil {
-			return err
-		}
-		return s.clients.Client().NewSession().Commit(ctx, tx) // which tells whether the commit was acknowledged
+	// One statement holds the locks for no round trip, which a busy group needs.
+	err := s.store.onPrimary(ctx, group.IDs[0], func(ctx context.Context, conn *pgxpool.Conn) error {
+		return conn.QueryRow(ctx, writeGroup, group.IDs, trips.Statuses[:]).Scan(&rev)
 	})
 	if err != nil {
 		return

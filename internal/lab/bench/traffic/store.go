@@ -86,6 +86,18 @@ func (s *store) pool(dsn string) (*primary, error) {
 // transact runs use, which commits, in a transaction on the primary that owns a row. The SQL in
 // begin starts it. A transaction that outlasts the deadline is an error, even if it commits.
 func (s *store) transact(ctx context.Context, id trips.ID, begin string, use func(context.Context, pgx.Tx) error) error {
+	return s.onPrimary(ctx, id, func(turn context.Context, conn *pgxpool.Conn) error {
+		tx, err := conn.BeginTx(turn, pgx.TxOptions{BeginQuery: begin})
+		if err != nil {
+			return err
+		}
+		defer func() { _ = tx.Rollback(turn) }()
+		return use(turn, tx)
+	})
+}
+
+// onPrimary lends a connection to the primary that owns a row.
+func (s *store) onPrimary(ctx context.Context, id trips.ID, use func(context.Context, *pgxpool.Conn) error) error {
 	route, err := s.route(ctx, id)
 	if err != nil {
 		return err
@@ -108,12 +120,7 @@ func (s *store) transact(ctx context.Context, id trips.ID, begin string, use fun
 
 	turn, cancel := lastingAtLeast(ctx, s.leastTurn)
 	defer cancel()
-	tx, err := conn.BeginTx(turn, pgx.TxOptions{BeginQuery: begin})
-	if err != nil {
-		return err
-	}
-	defer func() { _ = tx.Rollback(turn) }()
-	return cmp.Or(use(turn, tx), ctx.Err())
+	return cmp.Or(use(turn, conn), ctx.Err())
 }
 
 // lastingAtLeast puts off a deadline that is too near.

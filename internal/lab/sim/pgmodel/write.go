@@ -147,6 +147,9 @@ func (m *Member) change(keys []*Key, others []origin.Change, checked contents) *
 		}
 		r.Changes, r.Filter = nil, origin.NewFilter(hashes)
 	}
+	if m.shard.LargeRows {
+		r.Commit = r.KeysOnly()
+	}
 	r.after = before.with(r.Versions)
 	store.noteResults(r)
 	return r
