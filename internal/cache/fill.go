@@ -206,8 +206,6 @@ func (s *fills) resulted(now clock.Instant, result *protocol.Result) {
 		}
 		if s.waiting.answerFromMemory(w, wq.slot) {
 			return true
-		} else if usable && s.waiting.leavesToFeed(w, wq) {
-			return false
 		}
 		awaitsPrimary := result.ByReplicas && l.AwaitsPrimary(s.feed.View(), w.terms(), result.OwnHorizon, entry.Lower)
 		if !usable || awaitsPrimary || w.Mode == Strict && !result.Certain || w.Arrived < asked && w.need != wal.Never && w.need <= entry.Lower {

@@ -95,7 +95,10 @@ func (s *waiting) await(now clock.Instant, w *waiter, key string, bucket keyspac
 			w.patience = now.Add(s.keepers.FeedPatience())
 		}
 	}
-	s.leavesToFeed(w, wq)
+	if s.awaitsFeedAlone(w, key) {
+		s.watchFeed(wq)
+		w.patience = w.deadline
+	}
 	s.fills.seekFill(now, wq)
 }
 

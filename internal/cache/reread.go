@@ -28,13 +28,3 @@ func (s *waiting) answerFromReplaced(w *waiter) bool {
 func (s *waiting) awaitsFeedAlone(w *waiter, key string) bool {
 	return w.isReread() && w.need <= w.Demand.At+1 && s.feed.Tracks(key) && !flaw.On(flaw.SpanFills)
 }
-
-// leavesToFeed has such a reread ask for no fill, and reports whether it is one.
-func (s *waiting) leavesToFeed(w *waiter, wq *queue) bool {
-	if !s.awaitsFeedAlone(w, wq.key) {
-		return false
-	}
-	s.watchFeed(wq)
-	w.patience = w.deadline
-	return true
-}

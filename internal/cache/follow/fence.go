@@ -117,10 +117,8 @@ func (s *Shard) Insert(now clock.Instant, l *fresh.Layout, entry *protocol.Entry
 	if !s.follows(l, slot) {
 		return
 	}
-	if s.replaced.pins != nil {
-		if s.keepOvertaken(now, l, entry, meta); !s.admitsOverPin(now, entry.Key) {
-			return
-		}
+	if s.replaced.pins != nil && !s.admitsOverPin(now, entry.Key) {
+		return
 	}
 	passes := meta.Lower >= s.Need(entry.Key)
 	s.memory.Update(entry.Key, func(old memory.Meta, found bool) (memory.Meta, []byte, memory.Action) {

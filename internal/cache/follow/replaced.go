@@ -3,7 +3,6 @@ package follow
 import (
 	"bytes"
 	"maps"
-	"slices"
 	"strings"
 	"time"
 
@@ -11,10 +10,8 @@ import (
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
-	"github.com/freshet/freshet/internal/model/list"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/span"
-	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
@@ -25,8 +22,6 @@ const (
 	maxPins, maxReplacedBytes = 2 * span.MaxKeys, 1 << 20
 	// replacedBytes is what a value costs besides its key and row.
 	replacedBytes = 192
-	// maxChanges of a key are remembered, for fills that come late.
-	maxChanges = 32
 )
 
 // replaced keeps the last values of the keys that snapshots have had to read again. Otherwise rereads would chase each other:
@@ -44,26 +39,7 @@ type replaced struct {
 }
 
 // pin says until when a key's values are kept, and by when its entry was last stored from outside the feed.
-type pin struct {
-	until, storedBy clock.Instant
-	// changes has every one of the key's after since, oldest first.
-	since   wal.LSN
-	changes []keyChange
-}
-
-// keyChange is a commit that changed a pinned key, and how far the shard had got just before it.
-type keyChange struct {
-	end, applied wal.LSN
-	stamp        origin.Stamp
-	horizon      clock.Instant
-}
-
-func (p *pin) note(change keyChange) {
-	if len(p.changes) == maxChanges {
-		p.since, p.changes = p.changes[0].end, slices.Delete(p.changes, 0, 1)
-	}
-	p.changes = append(p.changes, change)
-}
+type pin struct{ until, storedBy clock.Instant }
 
 type replacedValue struct {
 	key      string
@@ -86,7 +62,7 @@ func pastOf(v *fresh.View) past { return past{v.SpanLog(), v.NewRunAt, v.LapsedA
 // review forgets what has expired, or is of another past.
 func (r *replaced) review(now clock.Instant, v *fresh.View) {
 	if present := pastOf(v); present != r.past {
-		*r = replaced{past: present}
+		r.values, r.bytes, r.past = nil, 0, present
 	}
 	for len(r.values) > 0 && (r.bytes > maxReplacedBytes || now.Sub(r.values[0].at) > pinTime) {
 		r.bytes -= r.values[0].size()
@@ -98,7 +74,7 @@ func (r *replaced) review(now clock.Instant, v *fresh.View) {
 	r.sweepAt = now.Add(pinTime)
 	maps.DeleteFunc(r.pins, func(_ string, p *pin) bool { return p.until <= now })
 	if len(r.pins) == 0 {
-		*r = replaced{past: r.past}
+		*r = replaced{}
 	}
 }
 
@@ -106,47 +82,23 @@ func (r *replaced) review(now clock.Instant, v *fresh.View) {
 func (s *Shard) keepReplaced(now clock.Instant, l *fresh.Layout, key string, commit *origin.Commit) {
 	r := &s.replaced
 	r.review(now, &s.next)
-	p := r.pins[key]
-	if p == nil {
+	if r.pins[key] == nil {
 		return
 	}
-	change := keyChange{commit.End, s.next.Applied, commit.Stamp, s.next.Horizon}
-	p.note(change)
-	if ref, ok := s.memory.Peek(keyspace.View(key)); ok {
-		defer ref.Release()
-		s.keep(now, l, key, ref.Meta(), ref.Row(), change)
-	}
-}
-
-// keepOvertaken takes an outside entry that is not stored because the feed has already changed its key. If the stream cannot carry
-// a busy row, that is the fate of most of its fills, and their spans would otherwise be single positions.
-func (s *Shard) keepOvertaken(now clock.Instant, l *fresh.Layout, entry *protocol.Entry, meta memory.Meta) {
-	s.replaced.review(now, &s.next)
-	p := s.replaced.pins[entry.Key]
-	if p == nil || meta.Lower < max(p.since, s.fence.from, s.fence.lapsed) {
-		return
-	}
-	if next := slices.IndexFunc(p.changes, func(c keyChange) bool { return c.end > meta.Lower }); next >= 0 {
-		row := entry.Row
-		if meta.List || meta.Sole {
-			row = list.JSON(bytes.Clone(row))
-		}
-		s.keep(now, l, entry.Key, meta, row, p.changes[next])
-	}
-}
-
-// keep takes a value, and the first change to its key after its lower bound.
-func (s *Shard) keep(now clock.Instant, l *fresh.Layout, key string, meta memory.Meta, row []byte, change keyChange) {
 	name := keyspace.View(key)
-	if !s.followsValue(l, name, &meta) || len(row) > maxReplacedBytes/4 {
+	ref, ok := s.memory.Peek(name)
+	if !ok {
 		return
 	}
-	value, before, ok := replacedValue{meta: meta, at: now}, s.next, false
-	before.Applied, before.Horizon = change.applied, change.horizon
-	before.Evidence(name, &meta, &value.evidence)
-	if value.evidence, ok = value.evidence.Until(change.end, change.stamp); ok {
-		value.key, value.row = strings.Clone(key), bytes.Clone(row)
-		s.replaced.values, s.replaced.bytes = append(s.replaced.values, value), s.replaced.bytes+value.size()
+	defer ref.Release()
+	value := replacedValue{meta: ref.Meta(), at: now}
+	if !s.followsValue(l, name, &value.meta) || len(ref.Row()) > maxReplacedBytes/4 {
+		return
+	}
+	s.next.Evidence(name, &value.meta, &value.evidence)
+	if value.evidence, ok = value.evidence.Until(commit.End, commit.Stamp); ok {
+		value.key, value.row = strings.Clone(key), bytes.Clone(ref.Row())
+		r.values, r.bytes = append(r.values, value), r.bytes+value.size()
 	}
 }
 
@@ -160,12 +112,12 @@ func (s *Shard) Pin(now clock.Instant, key string) {
 	r := &s.replaced
 	r.review(now, &s.next)
 	if r.pins == nil {
-		r.pins, r.sweepAt = map[string]*pin{}, now.Add(pinTime)
+		r.pins, r.past, r.sweepAt = map[string]*pin{}, pastOf(&s.next), now.Add(pinTime)
 	}
 	if p := r.pins[key]; p != nil {
 		p.until = now.Add(pinTime)
 	} else if len(r.pins) < maxPins {
-		r.pins[key] = &pin{until: now.Add(pinTime), storedBy: now, since: s.next.Applied}
+		r.pins[key] = &pin{until: now.Add(pinTime), storedBy: now}
 	}
 }
 

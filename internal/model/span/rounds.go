@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/model/keyspace"
-	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // MaxKeys is the most that one snapshot may read.
@@ -44,9 +43,7 @@ type Rounds struct {
 type keyState struct {
 	// provedIn is the round of its answer if that was Proved, and otherwise zero.
 	provedIn int
-	// at is the position that it was last asked for, if any, and again says that it had been asked for one before.
-	at    wal.LSN
-	again bool
+	reread   bool
 }
 
 // move is a recent change of a shard's buckets, and the first round that showed it.
@@ -81,11 +78,6 @@ func (r *Rounds) Next(elapsed time.Duration) ([]Ask, error) {
 		r.noteMoves(elapsed)
 	}
 	for i := range r.Spans {
-		if s, key := &r.Spans[i], r.keys[i]; key.again && key.at != 0 && s.From > key.at {
-			r.overlaps.of(s.Shard).unkept = true
-		}
-	}
-	for i := range r.Spans {
 		if demand, fits := r.judge(i); !fits {
 			r.asks = append(r.asks, Ask{i, demand})
 		}
@@ -97,7 +89,7 @@ func (r *Rounds) Next(elapsed time.Duration) ([]Ask, error) {
 	}
 	r.round++
 	for _, ask := range r.asks {
-		r.keys[ask.Index] = keyState{at: ask.Demand.At, again: r.keys[ask.Index].again || r.keys[ask.Index].at != 0}
+		r.keys[ask.Index] = keyState{reread: true}
 		if ask.Demand.Proved {
 			r.keys[ask.Index].provedIn = r.round
 		}
@@ -130,16 +122,13 @@ func (r *Rounds) judge(i int) (_ Demand, fits bool) {
 	s := &r.Spans[i]
 	o, moved := r.overlaps.of(s.Shard), r.lastMoveBesides(s.Shard)
 	// If two rounds were not enough, any key that is not yet kept may be the next to change.
-	short := !o.holds() && (s.Through < o.from || (r.round > 1 && r.keys[i].at == 0))
+	short := !o.holds() && (s.Through < o.from || (r.round > 1 && !r.keys[i].reread))
 	ahead := s.ahead() && len(r.Spans) > 1
 	mayMissMove := moved != 0 && r.keys[i].provedIn <= moved
 	switch {
 	case o.mixed:
 		// A new proof brings each node to the shard's present log.
 		return Demand{Proved: true}, false
-	case o.unkept && !o.holds():
-		// Such rows are filled, and each fill would be later than the last. Fills that are made together are likely to agree.
-		return Demand{Proved: moved != 0}, false
 	case short || ahead || mayMissMove:
 		return Demand{Log: o.log, At: o.from, Proved: moved != 0}, false
 	}

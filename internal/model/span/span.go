@@ -90,8 +90,6 @@ type overlap struct {
 	from, through wal.LSN
 	// several says that there is more than one span, and mixed that their logs are not known to be the same.
 	several, mixed bool
-	// unkept says that a key's node, though asked twice, did not have its value at the position.
-	unkept bool
 }
 
 // holds reports whether the values were all true at one position. A lone value was true somewhere.
