@@ -70,7 +70,7 @@ func (c *Client) GetStrict(ctx context.Context, key string) (Row, error) {
 }
 
 // GetMany is Get for several keys at once, with a result for each, in order. The rows are not
-// from one snapshot.
+// from one snapshot: see Session.Snapshot.
 func (c *Client) GetMany(ctx context.Context, keys []string) []Result {
 	return c.getMany(ctx, dispatch.Request{Mode: read.Bounded}, keys)
 }

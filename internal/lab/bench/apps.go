@@ -136,7 +136,7 @@ func (a apps) GetManyAsync(ctx context.Context, keys []string, each freshet.Many
 
 // Watch implements traffic.Watcher.
 func (a apps) Watch(ctx context.Context, key string) iter.Seq2[freshet.Row, error] {
-	return a.pick().NewSession().Watch(ctx, key)
+	return a.Client().NewSession().Watch(ctx, key)
 }
 
 func (a apps) NewSession() traffic.Session {

@@ -5,6 +5,11 @@ package sim
 import (
 	"slices"
 	"testing"
+
+	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 func TestEachHistoryOfSnapshotsFailsWithoutItsRule(t *testing.T) {
@@ -14,5 +19,32 @@ func TestEachHistoryOfSnapshotsFailsWithoutItsRule(t *testing.T) {
 				t.Errorf("the promise broken is not one of %q", h.breaks)
 			}
 		})
+	}
+}
+
+// Rereads that fill give no wrong answer. They spend the origin limit on rows that are ahead of the feed, and so of no use.
+func TestRereadsThatFillSpendMoreOfTheOriginLimit(t *testing.T) {
+	wantsWith := func(rule flaw.Flaw) (wants int) {
+		flaw.Set(rule)
+		defer flaw.Set("")
+		s := Scenario{"decoding is late", together(busy(pgmodel.Quorum)), func(w *World) {
+			w.network.watch = func(_, _ placement.NodeID, m protocol.Message) {
+				if m.Want != nil && m.Want.Wait > 0 {
+					wants++
+				}
+			}
+			w.delay("decoding", &w.store.Shards[0].StreamDelay, 200*ms, 3*second)
+			w.pass(3 * second)
+		}}
+		for seed := range uint64(5) {
+			if violation := s.Run(seed, nil).Violation; violation != nil {
+				t.Error(violation)
+			}
+		}
+		return wants
+	}
+	careful, careless := wantsWith(""), wantsWith(flaw.SpanFills)
+	if t.Logf("%d fills are asked for, and %d without the rule", careful, careless); careful >= careless {
+		t.Error("the rule saves nothing")
 	}
 }

@@ -186,6 +186,10 @@ func TestNoSnapshotOfHotRowsIsRefused(t *testing.T) {
 			if c.Refused > 0 || c.Reread == 0 {
 				t.Errorf("seed %d: some must be read again, and none refused", seed)
 			}
+			// Each read goes to any holder here, so a key may take a round to be kept on each.
+			if !large && c.MostRounds > 16 {
+				t.Errorf("seed %d: rereads chase the rows", seed)
+			}
 		})
 		if violation := s.Run(seed, nil).Violation; violation != nil {
 			t.Error(violation)
