@@ -35,7 +35,8 @@ func (c *Client) spanLocally(ctx context.Context, keys []string, token string, a
 		if c.observe != nil {
 			start = time.Now()
 		}
-		a, ok := &into[i], false
+		var ok bool
+		a := &into[i]
 		if a.Row, a.Token, ok = from.ReadSpan(keys[i], token, &a.Span); !ok {
 			rest = append(rest, asks[i])
 		} else if c.observe != nil {
