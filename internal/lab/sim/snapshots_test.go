@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -27,6 +28,22 @@ func TestSnapshotsOfListsAmongRandomFaults(t *testing.T) {
 func TestSnapshotsOfKeysThatMoveUnderLag(t *testing.T) {
 	t.Parallel()
 	keepsPromises(t, Scenario{"moves under lag", together(evicting(pgmodel.Quorum, pgmodel.Quorum)), movingUnderLag}, 20)
+}
+
+// These scenarios' own tests hold their needless alarms to a budget. Here those are only counted.
+func TestSnapshotsThroughRestoresAndRarerFaults(t *testing.T) {
+	t.Parallel()
+	for _, s := range []Scenario{scouting, Promotions, dropping, changingCopies, disturbedUndoing, disturbedRestore, movingAddresses, migrating, RandomRestarts} {
+		t.Run(s.Name, func(t *testing.T) {
+			failures, total := sweep(s.WithSnapshots().tolerating(check.NoDoubt), *firstFlag, cmp.Or(*seedsFlag, 5), 10)
+			for _, f := range failures {
+				t.Errorf("seed %d: %v", f.seed, f.Violation)
+			}
+			if t.Logf("%+v", total.Snapshots); total.Snapshots.Reread == 0 {
+				t.Error("no snapshot had to read again")
+			}
+		})
+	}
 }
 
 // together gives a setup clients that write often, and mostly make snapshots and causal reads.
