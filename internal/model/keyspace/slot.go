@@ -34,22 +34,28 @@ func SlotOf(key []byte) Slot {
 		}
 	}
 	var crc uint16
+	// Each step waits for the last, so it takes four bytes.
+	for ; len(key) >= 4; key = key[4:] {
+		crc = crcTables[3][byte(crc>>8)^key[0]] ^ crcTables[2][byte(crc)^key[1]] ^ crcTables[1][key[2]] ^ crcTables[0][key[3]]
+	}
 	for _, b := range key {
-		crc = crc<<8 ^ crcTable[byte(crc>>8)^b]
+		crc = crc<<8 ^ crcTables[0][byte(crc>>8)^b]
 	}
 	return Slot(crc % Slots)
 }
 
-// crcTable is for CRC-16/XMODEM.
-var crcTable = func() (table [256]uint16) {
-	for i := range table {
+// crcTables are for CRC-16/XMODEM. Table n has the checksum of each byte with n zeroes after it.
+var crcTables = func() (tables [4][256]uint16) {
+	for i := range 256 {
 		crc := uint16(i) << 8
-		for range 8 {
-			crc = crc<<1 ^ (crc>>15)*0x1021
+		for n := range tables {
+			for range 8 {
+				crc = crc<<1 ^ (crc>>15)*0x1021
+			}
+			tables[n][i] = crc
 		}
-		table[i] = crc
 	}
-	return table
+	return tables
 }()
 
 // SlotSet is a set of slots. The zero value is empty.
