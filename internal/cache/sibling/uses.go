@@ -47,8 +47,8 @@ func (s *Siblings) Tick(now clock.Instant) {
 	}
 	u.dueAt = now.Next(usesInterval)
 	u.mu.Lock()
-	keys, ends := string(u.keys), u.ends
-	u.keys, u.ends = u.keys[:0], nil
+	keys, ends := string(u.keys), slices.Clone(u.ends)
+	u.keys, u.ends = u.keys[:0], u.ends[:0]
 	u.mu.Unlock()
 	if len(ends) == 0 {
 		return

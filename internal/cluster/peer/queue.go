@@ -5,8 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/freshet/freshet/internal/model/clock"
 )
 
 const (
@@ -35,7 +33,8 @@ type queue[M any] struct {
 
 type batch[M any] struct {
 	messages []M
-	begun    clock.Instant
+	// begun is by Go's clock. Package clock's is a system call, at whose end a thread may lose its core with the queue locked.
+	begun time.Time
 	// bytes is what they take on the wire, and own what they add to memory.
 	bytes, own int
 	// ahead is the part of bytes that is in messages which may overtake.
@@ -78,7 +77,7 @@ func (q *queue[M]) batchFor(overtakes bool) *batch[M] {
 		if !ok {
 			spare = new(batch[M])
 		}
-		q.batches = append(q.batches, batch[M]{messages: spare.messages, payloads: spare.payloads, begun: clock.Now(), home: spare})
+		q.batches = append(q.batches, batch[M]{messages: spare.messages, payloads: spare.payloads, begun: time.Now(), home: spare})
 	}
 	return &q.batches[i]
 }
@@ -98,7 +97,7 @@ func (q *queue[M]) size() int {
 func (q *queue[M]) olderThan(age time.Duration) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return len(q.batches) > 1 && clock.Now().Sub(q.batches[0].begun) > age
+	return len(q.batches) > 1 && time.Since(q.batches[0].begun) > age
 }
 
 // take removes the oldest batch. It has no messages if there is none.
