@@ -22,7 +22,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -175,7 +174,7 @@ func New(options Options) *Server {
 		options:   options,
 		commands:  commandTable(),
 		wallClock: time.Now,
-		loops:     newLoops(options.Loop, runtime.GOMAXPROCS(0)),
+		loops:     newLoops(options.Loop, reactor.Processors()),
 		links:     make(map[*connection]link),
 		passwords: make(map[*connection]string),
 	}

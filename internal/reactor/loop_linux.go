@@ -35,19 +35,21 @@ func readClock() instant { return time.Since(processStart) }
 // where they say otherwise.
 type Loop struct {
 	*poller
-	// processors is how many the process has.
+	// processors is how many the process has, besides those that are reserved.
 	processors int32
-	linger     time.Duration
-	done       chan struct{}
+	// reserved says that the loop has brought a processor of its own.
+	reserved bool
+	linger   time.Duration
+	done     chan struct{}
 	// busy adds up the time spent awake.
 	busy atomic.Int64
 	// swampedUntil is an instant.
 	swampedUntil atomic.Int64
-	// hasTasks is set by the first Run.
-	hasTasks atomic.Bool
 
 	// Only the loop's goroutine touches these.
 	woke, yielded instant
+	// hasty is the thread that it last asked the kernel to hasten.
+	hasty thread
 	// The last long round ended at lastLong, and took lastLength.
 	lastLong   instant
 	lastLength time.Duration
@@ -61,18 +63,24 @@ type Loop struct {
 	// wakeBy is when a sleeping loop will look at its timers, and zero while it is awake.
 	wakeBy  instant
 	closing bool
+	// ringing keeps the bell open for those who have let go of the lock to ring it.
+	ringing sync.WaitGroup
 }
 
 // Start returns a running loop, which must be closed.
-func Start() (*Loop, error) { return StartLingering(longestNap) }
+func Start() (*Loop, error) { return start(&Loop{linger: longestNap}) }
 
-// StartLingering is Start for a loop that gives its processor back to the runtime only when it has been idle for so long.
-func StartLingering(linger time.Duration) (*Loop, error) {
-	p, err := newPoller()
-	if err != nil {
+// StartReserved is Start for a loop that must not queue behind goroutines. It brings a processor of its own, and
+// lends that to the runtime only when it has been idle for as long as linger.
+func StartReserved(linger time.Duration) (*Loop, error) {
+	return start(&Loop{linger: linger, reserved: true})
+}
+
+func start(l *Loop) (_ *Loop, err error) {
+	if l.poller, err = newPoller(); err != nil {
 		return nil, err
 	}
-	l := &Loop{poller: p, linger: linger, processors: int32(runtime.GOMAXPROCS(0)), done: make(chan struct{}), woke: readClock()}
+	l.processors, l.done, l.woke = int32(Processors()), make(chan struct{}), readClock()
 	go l.run()
 	return l, nil
 }
@@ -81,17 +89,15 @@ func StartLingering(linger time.Duration) (*Loop, error) {
 func (l *Loop) Close() {
 	l.mu.Lock()
 	l.closing = true
-	l.interrupt()
-	l.mu.Unlock()
+	l.unlockAndInterrupt()
 	<-l.done
 }
 
 // Post has the loop call job soon. Jobs run in the order posted.
 func (l *Loop) Post(job func()) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
 	l.posted = append(l.posted, job)
-	l.interrupt()
+	l.unlockAndInterrupt()
 }
 
 // Soon is Post for a job that may run anywhere. It gets a goroutine of its own while the loop is swamped.
@@ -125,9 +131,6 @@ func (l *Loop) runAside(job func()) {
 func (l *Loop) relieve(now instant, length time.Duration) {
 	until := int64(now + reliefTime + min(2*length, longestRelief))
 	l.swampedUntil.Store(max(until, l.swampedUntil.Load()))
-	if l.hasTasks.Load() {
-		anySwampedUntil.Store(max(until, anySwampedUntil.Load()))
-	}
 }
 
 // Asleep reports whether a Post would have to wake the loop's thread.
@@ -143,34 +146,29 @@ func (l *Loop) Busy() time.Duration { return time.Duration(l.busy.Load()) }
 // Swamped reports whether a round has lately been long.
 func (l *Loop) Swamped() bool { return readClock() < instant(l.swampedUntil.Load()) }
 
-// unparked counts the process's loops that have a processor, awake or asleep.
-var unparked atomic.Int32
-
-// anySwampedUntil is the last swampedUntil of any loop that has tasks to let go.
-var anySwampedUntil atomic.Int64
-
-// crowded reports whether the loops have every processor.
-func (l *Loop) crowded() bool { return unparked.Load() >= l.processors }
-
-// processorWanted reports whether the loop must not sleep on its processor. The tasks that a swamped loop has
-// let go are dozens of goroutines, and would queue for the few that no loop holds. See journal/real-size.md.
-func (l *Loop) processorWanted(now instant) bool {
-	return l.crowded() || now < instant(anySwampedUntil.Load())
-}
-
-// interrupt ends the loop's sleep. The caller holds the lock.
-func (l *Loop) interrupt() {
-	if l.wakeBy != 0 {
-		l.wakeBy = 0
-		l.ring()
+// unlockAndInterrupt ends the loop's sleep. The lock goes first, or the loop would often wake only to wait for it.
+func (l *Loop) unlockAndInterrupt() {
+	if l.wakeBy == 0 {
+		l.mu.Unlock()
+		return
 	}
+	l.wakeBy = 0
+	l.ringing.Add(1)
+	l.mu.Unlock()
+	l.ring()
+	l.ringing.Done()
 }
 
 func (l *Loop) run() {
 	defer close(l.done)
 	defer l.close()
-	unparked.Add(1)
-	defer unparked.Add(-1)
+	defer l.ringing.Wait()
+	if l.reserved {
+		go l.reserveUntilDone()
+		defer l.moveHaste(0)
+	}
+	l.countUnparked(1)
+	defer l.countUnparked(-1)
 	for idle := l.linger; ; {
 		now := readClock()
 		l.endRound(now)
@@ -201,10 +199,11 @@ func (l *Loop) sleepParked(timeout time.Duration) readiness {
 	if ready := l.sleep(0); len(l.clients.ready) > 0 {
 		return ready
 	}
-	unparked.Add(-1)
+	l.countUnparked(-1)
 	l.park(timeout)
-	unparked.Add(1)
+	l.countUnparked(1)
 	l.yielded = readClock()
+	l.hasten()
 	return l.sleep(0)
 }
 
@@ -292,5 +291,6 @@ func (l *Loop) yield() {
 	if l.woke-l.yielded > interval {
 		l.yielded = l.woke
 		runtime.Gosched()
+		l.hasten()
 	}
 }

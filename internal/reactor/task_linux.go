@@ -39,7 +39,6 @@ const (
 
 // Run runs work as a task, and returns when it has.
 func (l *Loop) Run(work func(*Task)) {
-	l.hasTasks.Store(true)
 	t := &Task{loop: l, handBack: make(chan pause, 1)}
 	t.resume, t.timer = t.runOnLoop, l.NewTimer(t.wakeOnLoop)
 	t.next, _ = iter.Pull(func(yield func(pause) bool) {
