@@ -77,7 +77,7 @@ func StartReserved(linger time.Duration) (*Loop, error) {
 }
 
 func start(l *Loop) (_ *Loop, err error) {
-	if l.poller, err = newPoller(); err != nil {
+	if l.poller, err = newPoller(l.reserved); err != nil {
 		return nil, err
 	}
 	l.processors, l.done, l.woke = int32(Processors()), make(chan struct{}), readClock()
@@ -196,7 +196,7 @@ func (l *Loop) run() {
 
 // sleepParked is sleep without the processor. A busy loop finds that it need not sleep at all.
 func (l *Loop) sleepParked(timeout time.Duration) readiness {
-	if ready := l.sleep(0); len(l.clients.ready) > 0 {
+	if ready := l.sleep(0); ready != (readiness{}) {
 		return ready
 	}
 	l.countUnparked(-1)
