@@ -760,6 +760,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [TW1](TW1.md): With no replica and no stream, one open transaction stopped all reads (partly open)
 - [TW2](TW2.md): A replica with old timeline to replay passed for an unlisted standby
 - [twin-followers](twin-followers.md): A quorum stays refused after two promotions at one position (open)
+- [proofless-guard](proofless-guard.md): A keeper with no proof kept its share, and half of the misses were refused
 - [TZ1](TZ1.md): A run of new labels, or of table replacements, refused the misses of the shard's other tables
 - [TZ2](TZ2.md): No stream started while DDL committed more often than a slot takes to make
 - [TZ5](TZ5.md): With thousands of partitions, a run of DDL refuses the shard's other tables (open in part)

@@ -60,6 +60,7 @@ type rights struct {
 	// retryAt is when each member is next asked for the locks that are not held.
 	retryAt   []clock.Instant
 	connected bool
+	startedAt clock.Instant
 	// settingsAt is the last time that another keeper may have needed other locks than this one.
 	settingsAt clock.Instant
 	// alone says that the keeper hears neither its partner nor half the nodes, and rivalSince since when it has been so with one share.
@@ -90,7 +91,7 @@ type share struct {
 type lock struct{ since, until clock.Instant }
 
 func newRights(now clock.Instant, members, rank int) rights {
-	g := rights{retryAt: make([]clock.Instant, members), settingsAt: now, offerWait: offerAfter}
+	g := rights{retryAt: make([]clock.Instant, members), startedAt: now, settingsAt: now, offerWait: offerAfter}
 	for i := range g.shares {
 		g.shares[i].locks, g.shares[i].broken = make([]lock, members), make([]bool, members)
 		if i != rank {
@@ -172,8 +173,7 @@ func (gd *Guard) stepShares(now clock.Instant) {
 	holding, budget := false, protocol.Budget{Busy: now < g.busyUntil}
 	// While no replica is current, only a keeper that streams from the primary can fill.
 	idle := gd.stream.OnlyPartnerReadsPrimary(now) && !gd.prober.AnyReplica(now, gd.prober.ReplicaCurrent) && len(gd.config.Spec.Members) > 1
-	// The other keeper has proofs to fill by, and this one has none.
-	blind := now.Sub(gd.ledger.Newest().At) > prober.CurrentLag && gd.ledger.DefersToPartner()
+	blind := gd.onlyPartnerProves(now)
 	g.price(gd.stream.Facts().Catalog)
 	for i, part := range sharesOf(gd.config.Spec.OriginLimit, g.dearest) {
 		s := &g.shares[i]
@@ -191,6 +191,16 @@ func (gd *Guard) stepShares(now clock.Instant) {
 		g.holding, g.budget = holding, budget
 		gd.nodes.ReportToAll()
 	}
+}
+
+// onlyPartnerProves reports whether the other keeper has proofs to fill by, and this one has none. Unless the reason is
+// known to last, it waits as long as a proof is usable: a share that changes hands goes unspent for a Handover.
+func (gd *Guard) onlyPartnerProves(now clock.Instant) bool {
+	proved := gd.ledger.Newest().At
+	if gd.ledger.DefersToPartner() {
+		return now.Sub(proved) > prober.CurrentLag
+	}
+	return now.Sub(max(proved, gd.rights.startedAt)) > protocol.Usable && gd.stream.PartnerWell(now)
 }
 
 // declines reports whether the keeper leaves a share to others. One that stands aside keeps its own
