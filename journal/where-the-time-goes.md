@@ -104,3 +104,9 @@ Inside a warm node, half of the hits took 0.1 ms and 99% about 3 ms. Half of the
 **The question.** A second look at those samples clears probation: the busiest nodes were the freshest, and clients went to them because the others refused.
 Three seconds after the loss every node's CPU time doubled, and two profiles show over a third of it in Go's collector and allocator. Is the heap's limit the cause of the collapse, and what fills the heap?
 One machine cannot give thirteen nodes this feed, these reads and 21 failovers at once. So the same machines run the zone's loss with the limit and without it.
+
+It was: see [room for garbage](room-for-garbage.md).
+
+## With room for garbage: a restart, and local reads
+
+**The question.** With that and the changes to misses and packets, what does the zone's loss still cost, over sockets and with local reads? And do all 20 nodes restart from 2 GB of saved rows each, under the whole load, within a second of refusals?
