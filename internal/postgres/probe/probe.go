@@ -64,7 +64,7 @@ func Once(ctx context.Context, target postgres.Target) (origin.Sample, error) {
 }
 
 // Probe samples the member. It tries to take or keep the given budget locks, and releases any
-// other. An error releases them all. Catalog and Ownership are the same pointers as before unless
+// other. An error but ErrChanging releases them all. Catalog and Ownership are the same pointers as before unless
 // they changed.
 func (p *Prober) Probe(ctx context.Context, locks origin.Locks) (origin.Sample, error) {
 	return p.Ask(ctx, origin.Question{Locks: locks})
@@ -150,10 +150,11 @@ func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample 
 	if intact := stop(); !intact && err == nil {
 		err = ctx.Err()
 	}
-	if err != nil {
-		p.Close()
-	} else {
+	switch {
+	case err == nil:
 		p.session.synchrony.reportLapse(&sample)
+	case !errors.Is(err, ErrChanging): // That leaves the session sound, and a login is slow while writers crowd onto a new primary.
+		p.Close()
 	}
 	// A server that is starting, or changing its role, must be heard as soon as it can answer. So must one whose tables are locked.
 	const lockNotAvailable = "55P03"
