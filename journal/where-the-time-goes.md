@@ -110,3 +110,26 @@ It was: see [room for garbage](room-for-garbage.md).
 ## With room for garbage: a restart, and local reads
 
 **The question.** With that and the changes to misses and packets, what does the zone's loss still cost, over sockets and with local reads? And do all 20 nodes restart from 2 GB of saved rows each, under the whole load, within a second of refusals?
+
+One run each of 01ccd6c7, on new machines whose hosts took up to 5 of their 8 cores. None had a violation. The zone's runs ended 55 s after warm-up.
+
+| | Over sockets | Local reads | A restart of all nodes |
+| --- | --- | --- | --- |
+| From cold to 95% absorbed | 24 s | 41 s | 18 s |
+| With no fault: keys refused; p99, and a bare round trip's, ms | 30,464; 422 and 102 | 1.6 million; refused | 488,171 |
+| Refused in the fault | 1.2% | 27% | 5.0 s of traffic |
+| Lost, against three times that bare p99; in as long a calm, s | 0.61; 0.37 | 7.0; 0.76 | |
+| Cores: nodes; generators | 40; 42 | 45; 44 | |
+
+**With local reads the machines were full.** A node, ten applications and the tunnel left 0.6 of 8 cores idle, and the generators sent a tenth of their calls late. So that run shows an overload, and not local reads.
+
+**What a lost zone still costs is its 21 failovers.** Nothing else was refused. Two seconds after a promotion the shard's last proof expires, and the next came 0.3 to 3 s later, while its writes had resumed.
+Each new primary takes 80 logins at once, and its machine had no idle time. With three members of one shard confined to one core beside 120 writers, the gap between proofs was 1.65 s:
+
+| Step | Time |
+| --- | --- |
+| The first probe after the promotion, which loads the history, buckets, notes and tickets in about 14 round trips | 0.92 s |
+| Naming and admission | 0.23 s |
+| The replica catches up, and the primary shows its connection: three more probes | 0.46 s |
+
+[A stream that was closed](bugs/busy-promotion.md) and [a probe that logged in again](bugs/changing-probe.md) made the worst cases, and are fixed. Putting that first probe's queries into fewer round trips has not been tried.
