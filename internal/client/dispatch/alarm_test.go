@@ -96,3 +96,23 @@ func TestMissesThatCannotBeHedgedSetNoAlarmOff(t *testing.T) {
 		t.Errorf("45 misses set the alarm off %d times", alarms)
 	}
 }
+
+func TestLateRepliesOnASlowNetworkShareTheirSweeps(t *testing.T) {
+	d := newDispatcher(Options{HedgeAfter: time.Hour}.withDefaults())
+	defer d.stop()
+	attachPair(d)
+	d.usualDelay = 12 * time.Millisecond
+	alarms := 0
+	for now := dawn; now < dawn+200*time.Millisecond; now += 100 * time.Microsecond {
+		if d.now, d.awake = now, now; now >= d.nextSweep {
+			alarms++
+			d.sweep(&d.failed)
+		}
+		if now%time.Millisecond == 0 && now < dawn+100*time.Millisecond {
+			d.admit(&query{receiver: ignore{}, ctx: t.Context(), key: tierKeys[len(d.calls)], submitted: now, deadline: never}, &d.failed)
+		}
+	}
+	if alarms > 60 {
+		t.Errorf("the alarm went off %d times in 200 ms", alarms)
+	}
+}

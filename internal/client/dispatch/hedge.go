@@ -161,7 +161,7 @@ func (d *Dispatcher) sweep(out *endings) {
 	}
 	// A sweep holds the lock. If sweeps kept answers from being handled, a backlog would sustain itself.
 	if d.nextSweep = never; len(d.calls) > 0 {
-		d.nextSweep = max(next, d.now+max(sweepEvery, 5*(readClock()-d.now)))
+		d.nextSweep = max(next, d.now+max(d.sweepPause(), 5*(readClock()-d.now)))
 	}
 }
 

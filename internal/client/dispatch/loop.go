@@ -79,6 +79,11 @@ func (d *Dispatcher) setAlarm() {
 	}
 }
 
+// sweepPause is the least time between sweeps. A slow network has some late reply at most moments, and each sweep is a wake-up.
+func (d *Dispatcher) sweepPause() time.Duration {
+	return min(max(d.usualDelay/4, sweepEvery), firstLook)
+}
+
 // pauses follows how often the alarm that one write sets would go off before the next write could put it off.
 type pauses struct {
 	lastWrite instant
