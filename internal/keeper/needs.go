@@ -28,7 +28,7 @@ func (n *needs) Haste(member int) prober.Haste {
 		return prober.Urgent
 	case !n.stream.ValidationNeeds(member):
 		return prober.Regular
-	case n.nodes.Waiting() || n.guard.AwaitsReplay():
+	case n.nodes.AwaitProbe() || n.guard.AwaitsReplay():
 		return prober.Awaited
 	case !log.Ready() || (n.nodes.Following() && n.stream.HoldsOlderCommits()):
 		return prober.Held

@@ -7,6 +7,7 @@ import (
 	"github.com/freshet/freshet/internal/keeper/proof"
 	"github.com/freshet/freshet/internal/keeper/stream"
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
@@ -46,6 +47,7 @@ func New(alarm *clock.Alarm, ledger *proof.Ledger, prober *prober.Prober, stream
 func (f *Feed) Step(now clock.Instant, describe Describe) {
 	f.nodes.followers, f.nodes.waiting, f.common.known = 0, 0, false
 	defer func() { f.nodes.shared, f.nodes.listed = piece{}, listed{} }()
+	f.nodes.awaitProbe = false
 	f.stepLookbacks()
 	for _, n := range f.nodes.list {
 		f.stepChanged(now, n)
@@ -59,12 +61,19 @@ func (f *Feed) Step(now clock.Instant, describe Describe) {
 			f.nodes.followers++
 		}
 		if n.need <= n.sent || n.provenAt >= n.needSince || now.Sub(n.needSince) > protocol.Bound {
-			n.need = 0
+			n.need, n.position = 0, 0
 		}
 		if n.waits() {
 			f.nodes.waiting++
+			f.nodes.awaitProbe = f.nodes.awaitProbe || f.hasStreamed(n)
 		}
 	}
+}
+
+// hasStreamed reports whether the stream may have brought all that some read of a node waits for.
+func (f *Feed) hasStreamed(n *Node) bool {
+	hasProof := n.need == wal.Never && f.stream.Reached(f.log.Head).At > n.provenAt
+	return hasProof || n.position > n.sent
 }
 
 // nextFeed returns nil unless there is something that the node should hear now.

@@ -33,6 +33,7 @@ type Nodes struct {
 	byID map[placement.NodeID]*Node
 	// followers counts those that take the feed, and waiting those with a need.
 	followers, waiting int
+	awaitProbe         bool
 	// shared is the last piece for a node that holds every slot. It lasts for one round of reports.
 	shared piece
 	listed listed
@@ -89,8 +90,8 @@ type Node struct {
 	changed  changedAsk
 
 	// Since needSince its reads have waited for the feed to reach need, or for a proof as new as
-	// that. provenAt is the last proof that it was told of.
-	need                wal.LSN
+	// that. provenAt is the last proof that it was told of. position is the highest need other than wal.Never.
+	need, position      wal.LSN
 	needSince, provenAt clock.Instant
 	// Since dialSince its reads have waited for a dial. unanimous is the last Report.Unanimous that it was told of.
 	dialSince, unanimous clock.Instant
@@ -167,6 +168,9 @@ func (ns *Nodes) Following() bool { return ns.followers > 0 }
 
 // Waiting reports whether any had reads that waited for it then.
 func (ns *Nodes) Waiting() bool { return ns.waiting > 0 }
+
+// AwaitProbe reports whether a probe could end some read's wait. While replay is late it cannot, though commits keep coming.
+func (ns *Nodes) AwaitProbe() bool { return ns.awaitProbe }
 
 // Send addresses a message to a node's registration, and sends it.
 func (ns *Nodes) Send(to *Node, message protocol.Message) {

@@ -68,7 +68,7 @@ func (f *Feed) Polled(now clock.Instant, n *Node, poll *protocol.Poll) {
 		need++
 	}
 	if need != 0 {
-		n.need, n.needSince = max(n.need, need), now
+		n.await(need, now)
 	}
 	awaitsCommits := f.noteCommits(now, n, poll)
 	if need <= f.log.Checked && !awaitsCommits {

@@ -145,7 +145,7 @@ func (f *Feed) findCommits(now clock.Instant, n *Node) {
 	holder.searched = max(holder.searched, f.log.Head)
 	for i := range records {
 		if at := slices.IndexFunc(holder.commits, func(c neededCommit) bool { return c.id == records[i].XID }); at >= 0 && isListed(&records[i]) {
-			n.need, n.needSince = max(n.need, records[i].End), max(n.needSince, holder.commits[at].since)
+			n.await(records[i].End, holder.commits[at].since)
 			holder.commits = slices.Delete(holder.commits, at, at+1)
 		}
 	}
@@ -168,8 +168,16 @@ func (f *Feed) mayYetStream(now, since clock.Instant) bool {
 
 // needProof has a node wait for a proof as new as an instant.
 func (f *Feed) needProof(since clock.Instant, n *Node) {
-	n.need, n.needSince = wal.Never, max(n.needSince, since)
+	n.await(wal.Never, since)
 	f.prober.WantProof(since)
+}
+
+// await notes that a read has waited since an instant for the feed to reach a position.
+func (n *Node) await(need wal.LSN, since clock.Instant) {
+	n.need, n.needSince = max(n.need, need), max(n.needSince, since)
+	if need != wal.Never {
+		n.position = max(n.position, need)
+	}
 }
 
 // waits reports whether the node's reads wait for the feed.
