@@ -55,11 +55,18 @@ func (ks *Keepers) checkFeed(now clock.Instant) {
 	}
 }
 
-// askOthers asks each keeper but the source that could continue the feed. On a congested link a second feed would only make both later.
-func (ks *Keepers) askOthers(now clock.Instant, need wal.LSN) {
+// alternatives yields each keeper but the source that could continue the feed. On a congested link a second feed would only make both later.
+func (ks *Keepers) alternatives(yield func(*Link) bool) {
 	for _, k := range ks.links {
-		if k != ks.source && k.source != nil && !k.pulse.silent && k.Queueing() == 0 && k.base <= ks.shard.next.Applied {
-			ks.pollKeeper(now, k, need)
+		usable := k.source != nil && !k.pulse.silent && k.Queueing() == 0 && k.base <= ks.shard.next.Applied
+		if k != ks.source && usable && !yield(k) {
+			return
 		}
+	}
+}
+
+func (ks *Keepers) askOthers(now clock.Instant, need wal.LSN) {
+	for k := range ks.alternatives {
+		ks.pollKeeper(now, k, need)
 	}
 }

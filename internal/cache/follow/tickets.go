@@ -174,8 +174,7 @@ func (ks *Keepers) HurryCommits(now, arrived clock.Instant, ids []origin.XID) bo
 	if ks.source == nil || ks.Behind(now) {
 		return false
 	}
-	takesProof := ks.source.tickets == protocol.TicketsUnsupported || now < ks.hedge.until
-	if takesProof || len(ids) == 0 || len(s.awaited)+len(ids) > maxAwaited {
+	if ks.source.tickets == protocol.TicketsUnsupported || len(ids) == 0 || len(s.awaited)+len(ids) > maxAwaited {
 		return ks.Hurry(now, arrived, wal.Never)
 	}
 	// A transaction that is still open is never listed, and then only a proof asked for since the read will do.
@@ -188,13 +187,24 @@ func (ks *Keepers) HurryCommits(now, arrived clock.Instant, ids []origin.XID) bo
 	for _, id := range ids {
 		s.awaited = append(s.awaited, awaitedCommit{id, now})
 	}
-	poll := ks.newPoll(now, ks.source, fresh.Unlisted)
-	poll.Need, poll.Prove, poll.NeedCommits = 0, false, ids
-	ks.Send(ks.source, protocol.Message{Poll: poll})
+	ks.pollForCommits(now, ks.source, ids)
+	if now < ks.hedge.until {
+		for k := range ks.alternatives {
+			ks.pollForCommits(now, k, ids)
+		}
+	}
 	if ks.checkFeed(now); !ks.watching() {
 		ks.hedge.need, ks.hedge.commit, ks.hedge.since = fresh.Unlisted, ids[0], now
 	}
 	return true
+}
+
+func (ks *Keepers) pollForCommits(now clock.Instant, k *Link, ids []origin.XID) {
+	poll := ks.newPoll(now, k, wal.Never)
+	if k.tickets != protocol.TicketsUnsupported {
+		poll.Need, poll.Prove, poll.NeedCommits = 0, false, ids
+	}
+	ks.Send(k, protocol.Message{Poll: poll})
 }
 
 // awaits reports whether the feed has yet to list a commit that was asked for.
