@@ -10,48 +10,89 @@ import (
 )
 
 // Replay can be far too late for a read of one's own write, and still too prompt for a change of
-// source. So once a read has waited hedgeAfter for the feed, the other keeper is asked too. If that
-// happens several times in a row, reads ask both from the start for hedgeTime. One slow read must not
-// lead to that: any network has some, and each question costs a round of probes and a second feed.
+// source. So once a read has waited hedgeAfter for the feed, the other keeper is asked too. If that one answers
+// first several times in a row, reads ask both from the start for hedgeTime. A slow read alone must not
+// lead to that: where the whole store is slow it would gain nothing, and each question costs a round of probes and a second feed.
 const (
 	hedgeAfter = 4 * time.Millisecond
 	hedgeTime  = 500 * time.Millisecond
-	slowInARow = 3
+	winsInARow = 3
+	// If the source answers first all the same, reads give it twice that long for hedgeTime, up to longestLeeway.
+	longestLeeway = 40 * time.Millisecond
 )
 
-type hedge struct {
-	// One read at a time is watched, from since until the feed reaches its need.
+// awaitedRead is what one read needs of the feed. The zero value is no read.
+type awaitedRead struct {
 	need wal.LSN
-	// If the need is fresh.Unlisted, it is until the feed lists a commit.
+	// If the need is fresh.Unlisted, it waits until the feed lists a commit.
 	commit origin.XID
 	since  clock.Instant
-	until  clock.Instant
-	// slow counts the watched reads that were, since the last that the source alone answered in time.
-	slow int
 }
 
-// watching reports whether the watched read is still waiting.
-func (ks *Keepers) watching() bool {
-	v, h := &ks.shard.next, &ks.hedge
-	listed := h.need == fresh.Unlisted && !ks.shard.awaits(h.commit)
-	return h.since != 0 && v.Applied < h.need && v.Horizon < h.since && !listed
+type hedge struct {
+	// One read at a time is watched. Once it is slow, the keepers race for it.
+	watched, raced awaitedRead
+	until          clock.Instant
+	// wins counts the races that the other keeper has won, since the source last answered a read first.
+	wins        int
+	leeway      time.Duration
+	leewayUntil clock.Instant
 }
 
-// checkFeed starts to hedge if the watched read has waited for too long.
+// stillWaits reports whether the feed has yet to bring what a read needs.
+func (ks *Keepers) stillWaits(r awaitedRead) bool {
+	v := &ks.shard.next
+	listed := r.need == fresh.Unlisted && !ks.shard.awaits(r.commit)
+	return r.since != 0 && v.Applied < r.need && v.Horizon < r.since && !listed
+}
+
+// watch has a read that has just asked the source watched, unless another is.
+func (ks *Keepers) watch(r awaitedRead) {
+	if ks.checkFeed(r.since); !ks.stillWaits(ks.hedge.watched) {
+		ks.hedge.watched = r
+	}
+}
+
+// checkFeed asks the other keeper if the watched read has waited for too long.
 func (ks *Keepers) checkFeed(now clock.Instant) {
 	h := &ks.hedge
-	if !ks.watching() || ks.source == nil || !ks.readers.AwaitFeed() {
-		if h.since > h.until && !ks.watching() {
-			h.slow = 0
+	waits := ks.stillWaits(h.watched)
+	if !waits && h.watched.since > h.until {
+		h.wins = 0
+	}
+	if !waits || ks.source == nil || !ks.readers.AwaitFeed() {
+		h.watched = awaitedRead{}
+		return
+	}
+	// A healthy feed can take three round trips, each of which varies: to the keeper, of a probe under way, and of the next.
+	patience := hedgeAfter + 5*ks.source.pulse.roundTrip
+	if now < h.leewayUntil {
+		patience = max(patience, h.leeway)
+	}
+	if now.Sub(h.watched.since) > patience {
+		if !ks.stillWaits(h.raced) {
+			h.raced = h.watched
 		}
-		h.since = 0
-	} else if now.Sub(h.since) > hedgeAfter+5*ks.source.pulse.roundTrip {
-		// A healthy feed can take three round trips, each of which varies: to the keeper, of a probe under way, and of the next.
-		if h.since, h.slow = 0, h.slow+1; h.slow >= slowInARow {
-			h.until = now.Add(hedgeTime)
-		}
+		h.watched = awaitedRead{}
 		ks.askOthers(now, wal.Never) // a new proof is enough for every read so far
-		ks.chooseGuards(now)
+	}
+}
+
+// judgeRace follows each piece of a keeper's feed.
+func (ks *Keepers) judgeRace(now clock.Instant, k *Link) {
+	h := &ks.hedge
+	if h.raced.since == 0 || ks.stillWaits(h.raced) {
+		return
+	}
+	took := now.Sub(h.raced.since)
+	h.raced = awaitedRead{}
+	if k == ks.source {
+		h.wins, h.leeway, h.leewayUntil = 0, min(2*took, longestLeeway), now.Add(hedgeTime)
+		return
+	}
+	h.wins, h.leewayUntil = h.wins+1, 0
+	if h.wins >= winsInARow {
+		h.until = now.Add(hedgeTime)
 	}
 }
 

@@ -131,9 +131,7 @@ func (ks *Keepers) Hurry(now, arrived clock.Instant, need wal.LSN) bool {
 			ks.askOthers(now, need)
 		}
 	}
-	if ks.checkFeed(now); !ks.watching() {
-		ks.hedge.need, ks.hedge.since = need, now
-	}
+	ks.watch(awaitedRead{need: need, since: now})
 	return true
 }
 

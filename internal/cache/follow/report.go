@@ -121,6 +121,7 @@ func (ks *Keepers) takeFeed(now clock.Instant, k *Link, report *protocol.Report)
 	}
 	ks.shard.noteIdleness(applied, feed, joined)
 	ks.afterFeed(now)
+	ks.judgeRace(now, k)
 	ks.readers.Fed(now, feed, wasBehind)
 	ks.unpolled += feed.Bytes
 	if ks.unpolled >= protocol.PollAfterBytes {

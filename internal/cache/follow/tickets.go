@@ -193,9 +193,7 @@ func (ks *Keepers) HurryCommits(now, arrived clock.Instant, ids []origin.XID) bo
 			ks.pollForCommits(now, k, ids)
 		}
 	}
-	if ks.checkFeed(now); !ks.watching() {
-		ks.hedge.need, ks.hedge.commit, ks.hedge.since = fresh.Unlisted, ids[0], now
-	}
+	ks.watch(awaitedRead{need: fresh.Unlisted, commit: ids[0], since: now})
 	return true
 }
 
