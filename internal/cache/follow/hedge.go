@@ -56,6 +56,9 @@ func (ks *Keepers) watch(r awaitedRead) {
 // checkFeed asks the other keeper if the watched read has waited for too long.
 func (ks *Keepers) checkFeed(now clock.Instant) {
 	h := &ks.hedge
+	if now >= h.leewayUntil {
+		h.leeway = 0
+	}
 	waits := ks.stillWaits(h.watched)
 	if !waits && h.watched.since > h.until {
 		h.wins = 0
@@ -65,11 +68,7 @@ func (ks *Keepers) checkFeed(now clock.Instant) {
 		return
 	}
 	// A healthy feed can take three round trips, each of which varies: to the keeper, of a probe under way, and of the next.
-	patience := hedgeAfter + 5*ks.source.pulse.roundTrip
-	if now < h.leewayUntil {
-		patience = max(patience, h.leeway)
-	}
-	if now.Sub(h.watched.since) > patience {
+	if now.Sub(h.watched.since) > max(hedgeAfter+5*ks.source.pulse.roundTrip, h.leeway) {
 		if !ks.stillWaits(h.raced) {
 			h.raced = h.watched
 		}
@@ -90,7 +89,7 @@ func (ks *Keepers) judgeRace(now clock.Instant, k *Link) {
 		h.wins, h.leeway, h.leewayUntil = 0, min(2*took, longestLeeway), now.Add(hedgeTime)
 		return
 	}
-	h.wins, h.leewayUntil = h.wins+1, 0
+	h.wins, h.leeway = h.wins+1, 0
 	if h.wins >= winsInARow {
 		h.until = now.Add(hedgeTime)
 	}

@@ -147,12 +147,12 @@ func (ks *Keepers) AskForDial(now, arrived clock.Instant) {
 }
 
 // FeedPatience is how long a read should wait for the feed before it also asks for a fill. The feed
-// takes a round trip to the keeper, and one from there to a member.
+// takes a round trip to the keeper, and one from there to a member. A store that makes the feed slow would make a fill slow too.
 func (ks *Keepers) FeedPatience() time.Duration {
 	if ks.source == nil {
 		return feedPatience
 	}
-	return feedPatience + 3*ks.source.pulse.roundTrip
+	return feedPatience + 3*ks.source.pulse.roundTrip + ks.hedge.leeway
 }
 
 // Behind reports whether the feed is too late to wait for.

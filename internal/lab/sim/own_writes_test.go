@@ -78,6 +78,14 @@ func (w *World) readBack(key *pgmodel.Key, ticket token.Part, waits *[]time.Dura
 	w.ask(virtual.Pick(w.Loop, w.nodes...), q)
 }
 
+func TestAStoreThatIsSlowThroughoutGetsNoMoreProbes(t *testing.T) {
+	t.Parallel()
+	quick, slow := readOwnWrites(t, slowStore{}), readOwnWrites(t, slowStore{5 * ms, ms})
+	if slow.probes > quick.probes*9/8 {
+		t.Errorf("a slow store cost %+v, and a quick one %+v", slow, quick)
+	}
+}
+
 // BenchmarkOwnWrites reports simulated time, and so the same figures on any machine.
 func BenchmarkOwnWrites(b *testing.B) {
 	for _, slow := range []slowStore{{}, {2 * ms, 0}, {5 * ms, ms}, {10 * ms, 2 * ms}, {2 * ms, 5 * ms}, {0, 3 * ms}, {0, 20 * ms}, {0, 200 * ms}} {
