@@ -94,7 +94,7 @@ func (r *Result) add(other Result) {
 	r.Redirected, r.RecordReads = r.Redirected+other.Redirected, r.RecordReads+other.RecordReads
 	r.Writes, r.Faults, r.UsualHits = r.Writes+other.Writes, r.Faults+other.Faults, r.UsualHits+other.UsualHits
 	r.LookupHits, r.TooLong = r.LookupHits+other.LookupHits, r.TooLong+other.TooLong
-	r.Loaded += other.Loaded
+	r.Loaded, r.Probes = r.Loaded+other.Loaded, r.Probes+other.Probes
 	r.Snapshots.add(other.Snapshots)
 	r.Ticketed, r.TicketHits = r.Ticketed+other.Ticketed, r.TicketHits+other.TicketHits
 	r.Needless.Add(other.Needless)

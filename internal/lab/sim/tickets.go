@@ -146,7 +146,7 @@ func (t *ticketedWrite) coordinate(wait time.Duration) {
 	w := t.world
 	w.After(wait, func() {
 		t.open.CommitPrepared(t.keys, t.acknowledge)
-		if !w.quiet || slices.Contains(t.shard.Primary.PreparedTicketed(), t.open) {
+		if !w.quiet || slices.Contains(t.shard.Primary.PreparedTicketed(), t.open) || t.open.PreparedOnDeposed() {
 			t.coordinate(w.Between(0, virtual.Pick(w.Loop, 100*ms, 600*ms)))
 		}
 	})

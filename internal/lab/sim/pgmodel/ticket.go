@@ -224,6 +224,13 @@ func (m *Member) PreparedTicketed() []*Ticketed {
 	return m.tip().ticketLog().prepared
 }
 
+// PreparedOnDeposed reports whether the transaction is still prepared on the primary that began it, which has
+// been replaced but still runs, and may yet be reinstated.
+func (t *Ticketed) PreparedOnDeposed() bool {
+	m := t.member
+	return m != m.shard.Primary && m.primary && m.Up() && slices.Contains(m.tip().ticketLog().prepared, t)
+}
+
 // CommitPrepared is Commit on whichever server is the primary by now, if that has the transaction prepared and can.
 // A commit that was lost can so be repeated, and then writes the same keys.
 func (t *Ticketed) CommitPrepared(keys []*Key, done func(*Record)) {
