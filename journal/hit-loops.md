@@ -56,7 +56,7 @@ We gave one node of eight processors under a fifth of a core, and started it col
 | Loops of their own | 42, 23, 60, 36 |
 | Those, with a client's loop doing the whole flush while the node's is swamped | 13, 43, 13, 29 |
 
-So this shows no loss against the build before, though an independent tester (a model) saw one in six runs of six. It suggests that a starved node should go back to one loop, which was not built.
+So this shows no loss against the build before, though an independent tester (a model) saw one in six runs of six. It suggests that a starved node should go back to one loop, which was not built. [Later runs](calm-refusals.md#what-the-narrow-gates-were-for) found no loss against release 0.5.
 Having the node's loop give the next turn to a client with 32 misses (the commit "Try to let the node's loop give…") was timed only on a machine so crowded that every build collapsed.
 
 ## Wrong guesses

@@ -112,7 +112,7 @@ We had guessed that misses caused the rounds. They came from `View.ByPrimary`: o
 | A flat sign, and no second reading of a replica's positions | 0.69 |
 
 A fifth run in that series, with nothing further that costs a probe but the dropped change below, gave 0.95 as the machine's load rose. **When the store is slow, reads hedge to the primary's keeper, and each then costs a round.**
-One such run had 477 probes a second. That is the next thing to cut.
+One such run had 477 probes a second. That has [since been cut](reads-that-wait.md#probes-on-a-slow-store).
 
 | Probes' CPU in 10 s, three runs in turn | Runs | Median over 0.5's |
 | --- | --- | --- |

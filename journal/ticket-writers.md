@@ -83,6 +83,25 @@ The profile is flat: most of it prepares expressions, which PostgreSQL does anew
 
 Our wrong guess was that the number of statements mattered. To reach 1.2, a ticket would have to do without its message or one of its stores, and [each is needed](tickets.md).
 
+### The Go client's query, part by part
+
+With [both](bugs/TKT4.md) of [its checks](bugs/TKT5.md), `Session.Write` costs 1.68 times a plain write. We sent cut-down queries in random order, on backends of their own, in two runs of 15 s. Cells differ by about 0.02 by chance.
+
+| The commit's query | Over a plain write |
+| --- | --- |
+| As it is | 1.70, 1.67 |
+| Without the first `SHOW`; with it as a column of the ticket's `SELECT` | 1.65, 1.67; 1.66 |
+| Without either `SHOW` | 1.62 |
+| And with a cursor that calls nothing | 1.56 |
+| And with no cursor | 1.51, 1.51 |
+| And with no savepoint | 1.48 |
+| And prepared | 1.41 |
+| `RETURNING freshet.ticket(key)`, with no statement of its own | 1.29 |
+| The ticket taken inside the cursor, and both `SHOW`s | 1.67, 1.64 |
+
+**We had guessed that the cursor was most of the gap.** It is 0.11 of 0.39. Half comes of the ticket's being a statement of its own, which a client that does not write the caller's SQL cannot avoid.
+So no form reaches 1.2, and none that keeps the errors' meaning gains more than chance. The last row would also find out that there is no ticket only after the commit, when a pooler may have left the server. The query stays as it is.
+
 ## When a wrapper gets no token
 
 These add to [the manual](../docs/node-client.md#what-the-wrapper-does), for both Node.js and Python.
