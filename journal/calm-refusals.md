@@ -18,7 +18,7 @@ With 190,000 a second, which is the most that the run reached, it takes 16 s. Wi
 In the cold start, from 10 to 15 s, gates refused 350,000 reads a second while 118,000 of the 256,000 permits went unused. A late node had 2,048 reads waiting, each for 105 ms, and so could answer 19,500 a second of the 40,000 that it missed.
 
 **We had guessed that the gates caused the calm refusals too.** Most of those bore the reason `overload`, but a node also counts there what its clients report having shed. The shards' own counts told them apart.
-**We had also guessed that permits were wasted on repeats.** By 55 s the origin had been read 4.4 million times, and by the workload's law about 4.3 million keys had been asked for.
+**We had also guessed that permits were wasted on repeats.** By 55 s the origin had been read 4.1 million times, and by the workload's law about 4.3 million keys had been asked for.
 In the simulator, with nodes that lost up to 60% of their time, 92% of the permits brought a new row, against 93% with no loss.
 
 ## The rules
