@@ -306,6 +306,7 @@ func (s *waiting) AwaitFeed() bool { return len(s.onFeed) > 0 }
 func (s *waiting) GuardsChanged(now clock.Instant) {
 	for _, wq := range slices.Clone(s.all.Heap) {
 		if !s.keepers.IsGuard(wq.want.to) {
+			s.fills.withdraw(now, wq)
 			wq.want.sent = 0
 			s.fills.seekFill(now, wq)
 		}
