@@ -42,11 +42,13 @@ Each row is on top of the last. Cells are probes a second, and a read's median i
 | A node that hedges asks for a ticket's commit, and not for a proof | 294; 1.8 | 572; 7.3 | 462; 12.0 | 759; 8.4 | 2,203; 1.7 |
 | It hedges only once the other keeper has answered first three times. If the source does, it gets more time. | 305; 1.8 | 300; 8.3 | 376; 14.2 | 504; 8.7 | 2,169; 2.0 |
 | That time also comes before a fill | 294; 1.7 | 267; 8.4 | 273; 14.5 | 433; 8.9 | 2,288; 2.1 |
+| A want is withdrawn from a keeper that is no longer asked | The same | The same | Not noted | The same | 2,009; 1.8 |
+| A node that hedges asks the other keeper in place of the source | The same | The same | 262; 14.0 | The same | 1,443; 1.9 |
 
 So a store that is slow throughout gets no more probes than a quick one. **The price is a median that is longer there,** by 7 to 19%, since the quicker of two slow answers did gain something. Its p99 went from 34 and 60 ms to 25 and 48.
 The first change alone made a slow store's probes worse, and we did not find out why.
 
-**Late replay still costs over 2,000 probes a second.** A commit from the primary's stream takes a round of all three members, and often a second. The replica's keeper is asked too, and fills that wait for replay hasten its probes.
+**Late replay still costs 1,400 probes a second.** A commit from the primary's stream takes a round of all three members, and often a second.
 
 On real servers with no fault, probes took 1.01 and 1.17 s in 15 s, beside 1.07 and 1.26 before and 1.62 and 1.70 under 0.5. So the half is still missed.
 A shard has 222 probes a second: 59 regular, 137 for 160 own writes, 14 for ticks and 12 others. The regular ones find their backends' caches cold, and by [their known costs](probe-cost.md) take nearly half of the time.

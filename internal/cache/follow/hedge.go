@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"slices"
 	"time"
 
 	"github.com/freshet/freshet/internal/cache/fresh"
@@ -11,7 +12,7 @@ import (
 
 // Replay can be far too late for a read of one's own write, and still too prompt for a change of
 // source. So once a read has waited hedgeAfter for the feed, the other keeper is asked too. If that one answers
-// first several times in a row, reads ask both from the start for hedgeTime. A slow read alone must not
+// first several times in a row, reads ask it in place of the source for hedgeTime. A slow read alone must not
 // lead to that: where the whole store is slow it would gain nothing, and each question costs a round of probes and a second feed.
 const (
 	hedgeAfter = 4 * time.Millisecond
@@ -73,7 +74,7 @@ func (ks *Keepers) checkFeed(now clock.Instant) {
 			h.raced = h.watched
 		}
 		h.watched = awaitedRead{}
-		ks.askOthers(now, wal.Never) // a new proof is enough for every read so far
+		ks.askOthers(now)
 	}
 }
 
@@ -86,7 +87,8 @@ func (ks *Keepers) judgeRace(now clock.Instant, k *Link) {
 	took := now.Sub(h.raced.since)
 	h.raced = awaitedRead{}
 	if k == ks.source {
-		h.wins, h.leeway, h.leewayUntil = 0, min(2*took, longestLeeway), now.Add(hedgeTime)
+		h.wins, h.until = 0, min(h.until, now)
+		h.leeway, h.leewayUntil = min(2*took, longestLeeway), now.Add(hedgeTime)
 		return
 	}
 	h.wins, h.leeway = h.wins+1, 0
@@ -95,18 +97,25 @@ func (ks *Keepers) judgeRace(now clock.Instant, k *Link) {
 	}
 }
 
-// alternatives yields each keeper but the source that could continue the feed. On a congested link a second feed would only make both later.
-func (ks *Keepers) alternatives(yield func(*Link) bool) {
-	for _, k := range ks.links {
-		usable := k.source != nil && !k.pulse.silent && k.Queueing() == 0 && k.base <= ks.shard.next.Applied
-		if k != ks.source && usable && !yield(k) {
-			return
-		}
+// quicker returns the keeper that a read asks first.
+func (ks *Keepers) quicker(now clock.Instant) *Link {
+	if i := slices.IndexFunc(ks.links, ks.isAlternative); i >= 0 && now < ks.hedge.until {
+		return ks.links[i]
 	}
+	return ks.source
 }
 
-func (ks *Keepers) askOthers(now clock.Instant, need wal.LSN) {
-	for k := range ks.alternatives {
-		ks.pollKeeper(now, k, need)
+// isAlternative reports whether a keeper that is not the source could continue the feed. On a congested link a second feed would only make both later.
+func (ks *Keepers) isAlternative(k *Link) bool {
+	hasFeed := k.source != nil && k.base <= ks.shard.next.Applied
+	return k != ks.source && hasFeed && !k.pulse.silent && k.Queueing() == 0
+}
+
+// askOthers asks for a new proof, which is enough for every read so far. While reads ask another keeper first, it asks the source too.
+func (ks *Keepers) askOthers(now clock.Instant) {
+	for _, k := range ks.links {
+		if ks.isAlternative(k) || (k == ks.source && now < ks.hedge.until) {
+			ks.pollKeeper(now, k, wal.Never)
+		}
 	}
 }

@@ -127,9 +127,7 @@ func (ks *Keepers) Hurry(now, arrived clock.Instant, need wal.LSN) bool {
 	}
 	if covered := ks.askedAt >= arrived && ks.asked >= need || ks.asked == need && need != wal.Never && now.Sub(ks.askedAt) < ks.FeedPatience(); !covered {
 		ks.asked, ks.askedAt = need, now
-		if ks.pollKeeper(now, ks.source, need); now < ks.hedge.until {
-			ks.askOthers(now, need)
-		}
+		ks.pollKeeper(now, ks.quicker(now), need)
 	}
 	ks.watch(awaitedRead{need: need, since: now})
 	return true

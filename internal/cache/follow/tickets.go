@@ -174,7 +174,8 @@ func (ks *Keepers) HurryCommits(now, arrived clock.Instant, ids []origin.XID) bo
 	if ks.source == nil || ks.Behind(now) {
 		return false
 	}
-	if ks.source.tickets == protocol.TicketsUnsupported || len(ids) == 0 || len(s.awaited)+len(ids) > maxAwaited {
+	k := ks.quicker(now)
+	if k.tickets == protocol.TicketsUnsupported || len(ids) == 0 || len(s.awaited)+len(ids) > maxAwaited {
 		return ks.Hurry(now, arrived, wal.Never)
 	}
 	// A transaction that is still open is never listed, and then only a proof asked for since the read will do.
@@ -187,22 +188,11 @@ func (ks *Keepers) HurryCommits(now, arrived clock.Instant, ids []origin.XID) bo
 	for _, id := range ids {
 		s.awaited = append(s.awaited, awaitedCommit{id, now})
 	}
-	ks.pollForCommits(now, ks.source, ids)
-	if now < ks.hedge.until {
-		for k := range ks.alternatives {
-			ks.pollForCommits(now, k, ids)
-		}
-	}
+	poll := ks.newPoll(now, k, fresh.Unlisted)
+	poll.Need, poll.Prove, poll.NeedCommits = 0, false, ids
+	ks.Send(k, protocol.Message{Poll: poll})
 	ks.watch(awaitedRead{need: fresh.Unlisted, commit: ids[0], since: now})
 	return true
-}
-
-func (ks *Keepers) pollForCommits(now clock.Instant, k *Link, ids []origin.XID) {
-	poll := ks.newPoll(now, k, wal.Never)
-	if k.tickets != protocol.TicketsUnsupported {
-		poll.Need, poll.Prove, poll.NeedCommits = 0, false, ids
-	}
-	ks.Send(k, protocol.Message{Poll: poll})
 }
 
 // awaits reports whether the feed has yet to list a commit that was asked for.

@@ -86,6 +86,16 @@ func TestAStoreThatIsSlowThroughoutGetsNoMoreProbes(t *testing.T) {
 	}
 }
 
+// The primary's keeper needs two rounds for a read at most, and the late replica's keeper is of no use.
+func TestLateReplayCostsAtMostTwoRoundsForEachOwnWrite(t *testing.T) {
+	t.Parallel()
+	const reads, members = 625 / 4, 3
+	quick, late := readOwnWrites(t, slowStore{}), readOwnWrites(t, slowStore{0, 20 * ms})
+	if late.probes > quick.probes+2*members*(reads+late.fills) || late.p50 > 2*quick.p50 {
+		t.Errorf("late replay cost %+v, and a quick store %+v", late, quick)
+	}
+}
+
 // BenchmarkOwnWrites reports simulated time, and so the same figures on any machine.
 func BenchmarkOwnWrites(b *testing.B) {
 	for _, slow := range []slowStore{{}, {2 * ms, 0}, {5 * ms, ms}, {10 * ms, 2 * ms}, {2 * ms, 5 * ms}, {0, 3 * ms}, {0, 20 * ms}, {0, 200 * ms}} {
