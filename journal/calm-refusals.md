@@ -25,7 +25,7 @@ In the simulator, with nodes that lost up to 60% of their time, 92% of the permi
 
 | Rule | Its own gain | Measured by |
 | --- | --- | --- |
-| A gate has room for what its shard answers in half a second, however late the node is. All gates together have 16,384. | None shed, against 74% | A unit test of a late node, with 20,000 misses a second that each take 200 ms |
+| A gate has room for what its shard answers in half a second. All gates together have 16,384, and narrow only while the node is late and most of its proofs are over 0.4 s old. | None shed, against 74% | A unit test of a late node, with 20,000 misses a second that each take 200 ms |
 | A hinted key needs no permit, so it gets the room of a hot one | Not measured | A unit test shows only the rule. |
 | A want that has to be repeated goes to the other guard, unless that one has lately left a want unanswered too | None refused, against 9.9% | The simulator: 1,800 misses a second of a limit of 4,000, and up to 90 ms on each leg between one keeper and its members |
 | A node asks for a copy for as long as it serves hits, and not only while its feed is under 0.5 s late | None shown | The simulator did not reproduce that shard's repeats, with both keepers slow in six ways. |
@@ -37,7 +37,7 @@ A gate's refusal now names the origin limit if the guard is short of permits, ev
 
 ## What the narrow gates were for
 
-They were to leave a starved node time for its proofs. These runs were side by side on a crowded machine, and show no loss without them.
+They were to leave a starved node time for its proofs. We first did without them altogether (78d8cdb5), since these runs showed no loss. All were side by side, on a crowded machine.
 
 | `cold-short-of-cpu.yaml` on 8 shards: % answered | Before | After |
 | --- | --- | --- |
@@ -54,6 +54,19 @@ One node of eight processors was also stopped for a part of every 20 ms, and sta
 | 7% | 9, 6, 5, 8 | Over 14, 7, 5, 7 | One run lost, 6, 6, 8 |
 
 So a starved node's cold start is no longer than under 0.5, which [the hits' loops](hit-loops.md#few-processors) had left in doubt.
+
+**That was wrong for several starved nodes that each have few shards.** Another measurement had four of them read 60,000 keys from the origin 203,000 times, against 101,000 before.
+A trace showed nodes that were seconds behind with each other's messages. They were sent only the fills that they had asked for, and had the rest read again.
+A late timer does not show that, since a machine that merely stalls has one too. Old proofs do. So gates narrow again, but only then.
+
+| Four nodes with 15,000 rows; they run for | 811cf404 | Never narrow | Narrow when late | **When late, with old proofs** |
+| --- | --- | --- | --- | --- |
+| 15%: seconds to 95% absorbed | 5, 7 | 5, over 10 | 5, 7 | 4, 5 |
+| Thousands of origin reads | 20, 18 | 20, 20 | 20, 15 | 19, 17 |
+| 10% | 4, 6 | 5, 6 | 5, 6 | 4, 6 |
+| Thousands of origin reads | 19, 19 | 22, 23 | 20, 23 | 21, 16 |
+
+The machine's noise is as large as these differences. In the real size's cold start, a node's oldest proof of 64 was typically 0.5 to 0.6 s old. We expect most to have been under 0.4 s, but have no sample of them.
 
 ## What stands in the way
 

@@ -24,9 +24,12 @@ const (
 	heavyLoad = 16 << 10
 	// It is late if Tick, beyond the first tickPatience of each gap, was missing for a quarter of the time.
 	tickPatience = 10 * time.Millisecond
-	// A gate has room for what its shard answers in that time, however late the node is: to let fewer reads wait would
-	// leave permits unused. All gates together have room for heavyLoad reads, but each for at least leastRoom.
-	leastRoom = 32
+	// A gate has room for what its shard answers in that time, and all together for heavyLoad reads. To let fewer wait leaves
+	// permits unused, so a node does that only while it is late and its feeds lag. Even then leastAllowance reads
+	// may wait behind its gates, and leastRoom behind each, since only fills end a cold start.
+	leastAllowance, leastRoom = 2048, 32
+	// A feed lags if its proof is older than lagAge, which is twice the longest interval of its polls.
+	lagAge = 400 * time.Millisecond
 	// A gate goes after so many reviews in which it refused nothing.
 	calmReviews = 3
 	// A client with fewer waiting reads than this is modest, however few the others have.
@@ -72,6 +75,8 @@ type pressure struct {
 	// busyAt is the last Tick if that asked for another soon, and missed the time that such were overdue.
 	busyAt, reviewedAt clock.Instant
 	missed             time.Duration
+	// allowance is the room of all gates together. It halves while the node is late and its feeds lag.
+	allowance int64
 }
 
 // traffic is a shard's part of pressure.
@@ -130,23 +135,44 @@ func (c *Cache) reviewPressure(now clock.Instant, waiting bool) {
 	p.reviewedAt, p.missed = now, 0
 
 	shards := *c.shards.Load()
-	var waiters, gates int64
+	var waiters, gates, rooms int64
 	for _, s := range shards {
 		waiters += s.waiters.Load()
 	}
 	for _, s := range shards {
 		if s.reviewTraffic(late, waiters >= heavyLoad); s.traffic.room > 0 {
-			gates++
+			gates, rooms = gates+1, rooms+s.traffic.room
 		}
 	}
+	switch {
+	case !p.gated.Load():
+		p.allowance = rooms
+	case late && feedsLag(now, shards):
+		p.allowance /= 2
+	default:
+		p.allowance += p.allowance / 4
+	}
+	p.allowance = max(min(p.allowance, rooms, heavyLoad), leastAllowance)
 	for _, s := range shards {
 		if s.traffic.room == 0 {
 			s.gate.Store(nil)
 		} else {
-			s.setGate(now, min(s.traffic.room, max(heavyLoad/gates, leastRoom)), late)
+			s.setGate(now, min(s.traffic.room, max(p.allowance/gates, leastRoom)), late)
 		}
 	}
 	p.gated.Store(gates > 0)
+}
+
+// feedsLag reports whether most shards' do. A node that is late may only be on a machine that stalls. But one whose
+// feeds lag too has a queue of other nodes' messages, and soon gets no fill that it has not asked for.
+func feedsLag(now clock.Instant, shards []*shard) bool {
+	lagging := 0
+	for _, s := range shards {
+		if now.Sub(s.feed.Published.Load().Horizon) > lagAge {
+			lagging++
+		}
+	}
+	return 2*lagging > len(shards)
 }
 
 // reviewTraffic works out the room that the shard's own answers justify.

@@ -24,6 +24,8 @@ type pressed struct {
 	fills int
 	// A fill takes at least delay.
 	delay time.Duration
+	// The feed's proofs are lag old.
+	lag time.Duration
 	// Each letter of offered is a table that offer misses.
 	offered string
 
@@ -47,7 +49,7 @@ func (p *pressed) offer(perSecond int, d time.Duration) (shed int) {
 	p.shed = map[read.Cause]int{}
 	for range d / p.gap {
 		p.now = p.now.Add(p.gap)
-		p.hear(&protocol.Feed{From: 100, To: 100, Horizon: p.now}, nil)
+		p.hear(&protocol.Feed{From: 100, To: 100, Horizon: p.now.Add(-p.lag)}, nil)
 		for range time.Duration(perSecond) * p.gap / time.Second {
 			r, answer := p.newRead(greedy), new(Answer)
 			if r.Key[0] = p.offered[p.lastKey%len(p.offered)]; p.Try(r, answer) {
@@ -107,6 +109,15 @@ func TestAGateLetsInAllTheMissesThatItsShardAnswersInTime(t *testing.T) {
 	p.offer(perSecond, 3*time.Second)
 	if shed := p.offer(perSecond, time.Second); shed > 0 {
 		t.Errorf("%d of %d misses were shed", shed, perSecond)
+	}
+}
+
+func TestALateNodeWhoseFeedLagsLetsFewReadsWait(t *testing.T) {
+	p := newPressed(late, 10_000)
+	p.lag = time.Second
+	p.offer(20_000, 4*time.Second)
+	if waiters := p.shard(0).waiters.Load(); waiters > leastAllowance {
+		t.Errorf("%d reads wait", waiters)
 	}
 }
 
