@@ -37,13 +37,24 @@ func (f failure) is(open openSeed) bool { return f.seed == open.seed && open.sho
 // expectBroken ends a test of a known bug.
 func expectBroken(t *testing.T, id knownbug.ID, s Scenario, symptoms ...symptom) {
 	t.Helper()
-	knownbug.Expect(t, id, brokenBy(t, s, symptoms...))
+	// Some histories show their bug in a tenth of their seeds, so ten that keep the promises do not show it fixed.
+	var broken error
+	for first := uint64(1); first <= 100 && broken == nil; first += 10 {
+		broken = brokenFrom(t, first, s, symptoms...)
+	}
+	knownbug.Expect(t, id, broken)
 }
 
 // brokenBy returns a violation in a scenario, which may show only the given symptoms.
-func brokenBy(t *testing.T, s Scenario, symptoms ...symptom) (broken error) {
+func brokenBy(t *testing.T, s Scenario, symptoms ...symptom) error {
 	t.Helper()
-	failures, _ := sweep(s, 1, 10, 10)
+	return brokenFrom(t, 1, s, symptoms...)
+}
+
+// brokenFrom is brokenBy for the ten seeds that begin with first.
+func brokenFrom(t *testing.T, first uint64, s Scenario, symptoms ...symptom) (broken error) {
+	t.Helper()
+	failures, _ := sweep(s, first, 10, 10)
 	for _, f := range failures {
 		broken = f.Violation
 		if !slices.ContainsFunc(symptoms, func(s symptom) bool { return s.matches(f.Violation) }) {
