@@ -23,7 +23,7 @@ import (
 // The node makes the rounds of a snapshot for clients that do not: see package span. Its whole result is one answer,
 // whose row has all the keys' rows as wire.Elements. Usual hits that agree are answered at once. Any other snapshot has a goroutine.
 
-// maxSnapshotBytes lets a snapshot's rows fit one frame. Only maxQuickBytes are gathered in the workspace.
+// maxSnapshotBytes lets a snapshot's rows fit one frame. Only about maxQuickBytes are answered at once.
 const maxSnapshotBytes, maxQuickBytes = origin.MaxRowBytes, lightBytes
 
 var snapshotTooLarge = cache.Answer{
@@ -42,18 +42,45 @@ type quickSnapshot struct {
 }
 
 func (s *connection) snapshotCommand(keys [][]byte, sessionToken []byte) {
-	if answer := s.trySnapshot(keys, sessionToken); answer == nil {
-		r := &reply{form: asSnapshot}
-		w := r.expect(keys[0], 0)
-		w.attempt = attempt{fingerprintOf(bytes.Join(keys, []byte{wire.Separator}), sessionToken, read.Snapshot), s.now}
-		wait, _ := s.refused.limit(w.attempt)
-		s.awaitSnapshot(w, keys, sessionToken, wait)
-		s.enqueue(r)
-	} else if succeeded(answer) {
-		asSnapshot.write(s.w, answer)
-	} else {
-		s.w.Error(s.server.errorFor(answer, keyspace.SlotOf(keys[0]), asSnapshot))
+	if problem := snapshotProblem(keys, sessionToken); problem != "" {
+		s.w.Error("ERR " + problem)
+		return
 	}
+	start := len(s.w.Buf)
+	asRowsThenToken.begin(s.w, len(keys))
+	next, agree := s.hitsAgree(keys, func(key []byte) *cache.Hits {
+		if len(s.w.Buf)-start > maxQuickBytes {
+			return nil
+		}
+		return s.replyWithHit(key, sessionToken, read.Spanned, asRowsThenToken)
+	})
+	if agree {
+		asRowsThenToken.finish(s.w, 0, next)
+		return
+	}
+	s.w.Buf = s.w.Buf[:start]
+	r := &reply{form: asSnapshot}
+	w := r.expect(keys[0], 0)
+	w.attempt = attempt{fingerprintOf(bytes.Join(keys, []byte{wire.Separator}), sessionToken, read.Snapshot), s.now}
+	wait, _ := s.refused.limit(w.attempt)
+	s.awaitSnapshot(w, keys, sessionToken, wait)
+	s.enqueue(r)
+}
+
+// hitsAgree reports whether all keys are usual hits whose spans make a snapshot. The function takes each, or returns nil.
+func (s *connection) hitsAgree(keys [][]byte, take func(key []byte) *cache.Hits) (next joinedToken, agree bool) {
+	rounds := &s.work.snapshot.rounds
+	rounds.Begin(len(keys))
+	for i, key := range keys {
+		h := take(key)
+		if h == nil {
+			return "", false
+		}
+		rounds.Spans[i] = h.Pass.Span
+		next.add(h.Pass.Token)
+	}
+	asks, _ := rounds.Next(0)
+	return next, len(asks) == 0
 }
 
 func showSnapshot(w *resp.Writer, whole *cache.Answer) {
@@ -112,27 +139,25 @@ func (s *connection) spanned(where *span.Span, next []byte) []byte {
 	return quick.field
 }
 
-// trySnapshot returns a snapshot's answer if it is malformed, or all its keys are usual hits that agree. The answer is valid until the next call.
+// trySnapshot returns a snapshot get's answer if it is malformed, or all its keys are usual hits that agree. The answer is valid until the next call.
 func (s *connection) trySnapshot(keys [][]byte, sessionToken []byte) *cache.Answer {
 	if problem := snapshotProblem(keys, sessionToken); problem != "" {
 		return &cache.Answer{Status: cache.Invalid, Reason: problem}
 	}
-	quick := &s.work.snapshot
-	quick.rounds.Begin(len(keys))
-	whole, next := &quick.answer, joinedToken("")
+	whole := &s.work.snapshot.answer
 	whole.Row, whole.FreshUntil = whole.Row[:0], clock.Never
-	for i, key := range keys {
+	next, agree := s.hitsAgree(keys, func(key []byte) *cache.Hits {
 		h := s.glimpse(key, sessionToken, read.Spanned)
 		if h == nil || len(whole.Row)+len(h.Row()) >= maxQuickBytes {
 			return nil
 		}
-		if whole.Row = append(append(whole.Row, h.Row()...), wire.Separator); !s.confirm(h, len(s.w.Buf)) {
+		whole.Row, whole.FreshUntil = append(append(whole.Row, h.Row()...), wire.Separator), min(whole.FreshUntil, h.Pass.FreshUntil)
+		if !s.confirm(h, len(s.w.Buf)) {
 			return nil
 		}
-		quick.rounds.Spans[i], whole.FreshUntil = h.Pass.Span, min(whole.FreshUntil, h.Pass.FreshUntil)
-		next.add(h.Pass.Token)
-	}
-	if asks, _ := quick.rounds.Next(0); len(asks) > 0 || !s.makeRoom(len(whole.Row)) {
+		return h
+	})
+	if !agree || !s.makeRoom(len(whole.Row)) {
 		return nil
 	}
 	whole.Row, whole.Token = whole.Row[:len(whole.Row)-1], append(whole.Token[:0], next...)

@@ -71,10 +71,15 @@ func (r *Rounds) Round() int { return r.round }
 // Next takes the spans of the last round, so long after the snapshot began. It returns the next round, which is empty if the answers are a snapshot.
 func (r *Rounds) Next(elapsed time.Duration) ([]Ask, error) {
 	r.overlaps, r.asks = r.overlaps[:0], r.asks[:0]
+	usual := len(r.moves) == 0
 	for i := range r.Spans {
-		r.overlaps.add(&r.Spans[i])
+		s := &r.Spans[i]
+		r.overlaps.add(s)
+		usual = usual && !s.Ahead && !s.followsMove(elapsed)
 	}
-	if len(r.overlaps) > 1 {
+	if usual && !slices.ContainsFunc(r.overlaps, func(o overlap) bool { return !o.holds() }) {
+		return nil, nil // as judge would find of each key
+	} else if len(r.overlaps) > 1 {
 		r.noteMoves(elapsed)
 	}
 	for i := range r.Spans {
