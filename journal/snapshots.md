@@ -13,7 +13,7 @@ A causal read turned out to need no new token: every part of its shard binds it,
 
 ## What the first rule got wrong
 
-The simulator judges by the model's own records, and found the first four. Each now has a planted flaw or a test.
+The simulator judges by the model's own records, and found the first four. The first three now have planted flaws, and an end-to-end test found and covers the last.
 
 | Wrong guess | History | Rule |
 |---|---|---|
@@ -60,7 +60,7 @@ On one shared machine, over loopback, once each: two quorum shards, four nodes w
 | The same, `--nodes 3 --copies all --local` | 30,198 | 99.97% | 0.08, 0.42 ms | 0.08, 0.42 ms | 65 |
 | The same, with rows of 4 to 5 kB | 30,192 | 75.74% | 0.47, 68 ms | 0.42, 22 ms | 5,366 |
 
-The last load did have refusals in earlier builds, while the machine had several times more work than cores.
+The first line is from a07b82f8's writers, which held their locks for a round trip. The last load did have refusals in earlier builds, while the machine had several times more work than cores.
 
 A node's CPU time for a key, in µs, is from `baseline/cmd/hits --parts cost --rows 200000` on the same busy machine: the median of seven alternating turns, and their range.
 

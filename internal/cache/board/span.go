@@ -21,7 +21,7 @@ func SpanFrom(version, through wal.LSN) wal.LSN {
 		return 0
 	} else if flaw.On(flaw.SpanLower) {
 		return min(version, through)
-	} else if version <= through {
+	} else if version <= through || flaw.On(flaw.SpanWithin) {
 		return origin.LastWhole(version)
 	}
 	return version

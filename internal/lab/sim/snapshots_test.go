@@ -111,6 +111,9 @@ var snapshotHistories = []history{
 		w.delay("decoding", &w.store.Shards[0].StreamDelay, 100*ms, 3*second)
 		w.pass(3 * second)
 	}}},
+	{rule: flaw.SpanWithin, breaks: torn, Scenario: Scenario{"a replica shows a fill the commit that it is replaying", together(evicting(pgmodel.Quorum)), func(w *World) {
+		w.pass(2 * second)
+	}}},
 	{rule: flaw.SpanLog, breaks: torn, Scenario: Scenario{"one node has yet to hear of a failover that loses commits", together(busy(pgmodel.Async)), func(w *World) {
 		shard := w.store.Shards[0]
 		w.separateMember(shard.Primary, second)

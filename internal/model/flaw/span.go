@@ -4,6 +4,7 @@ package flaw
 const (
 	SpanLower       Flaw = "span-lower"       // a fill's span begins at its lower bound
 	SpanStart       Flaw = "span-start"       // every span begins where the log does
+	SpanWithin      Flaw = "span-within"      // a fill that a replica made within a record is taken not to show that record
 	SpanLog         Flaw = "span-log"         // spans are compared whichever logs they are of
 	SpanCatalog     Flaw = "span-catalog"     // spans are compared whichever catalogs they were read under
 	SpanMoves       Flaw = "span-moves"       // a snapshot of several shards ignores a recent move
