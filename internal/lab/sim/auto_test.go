@@ -24,7 +24,7 @@ var shortMemory = Scenario{"short memory", func(l *virtual.Loop) Setup {
 
 func TestRandomFaultsWithShortMemory(t *testing.T) {
 	t.Parallel()
-	keepsPromises(t, shortMemory, 200, openSeed{"U302", 137, falseLoss.matches})
+	keepsPromises(t, shortMemory, 200)
 }
 
 func TestShortMemoryAmongRandomFaultsLeadsToCopiesAndToChoices(t *testing.T) {

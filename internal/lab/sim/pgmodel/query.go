@@ -72,6 +72,9 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 			s.Page = m.TicketPage(question.Page.Number)
 			m.shard.store.observer.OriginRead(m.shard)
 		}
+		if m.primary && m == m.shard.Primary {
+			m.shard.primaryProbed = m.loop.Now()
+		}
 		straddled = m.straddled(m.tip().after.catalog)
 		s.Locked, s.LockedAnew = m.Locks.setShares(session, question.Locks)
 		m.Locks.setAdmission(session, m.primary && question.Admit.Timeline != 0 && question.Admit.Equal(m.history()))

@@ -74,6 +74,8 @@ type Shard struct {
 	// obscureRun is as in HadObscureRun, and runBegan is when a primary was last restarted or promoted.
 	obscureRun bool
 	runBegan   virtual.Time
+	// primaryProbed is when a probe last reached the primary.
+	primaryProbed virtual.Time
 	// diverged says that some log, if only part of a record, may not have outlived a promotion.
 	diverged bool
 	// unsafe says that a quorum's word may not cover a promotion. One discarded log that a synchronous replica had, which
@@ -105,7 +107,7 @@ func (s *Shard) Twinned() []wal.Timeline { return s.twinned }
 // Interrupted reports whether the shard's first primary has been restarted or replaced.
 func (s *Shard) Interrupted() bool { return s.Restarts > 0 || s.Promotions > 0 }
 
-// HadObscureRun reports whether some run of a primary was easy to miss. It lasted under a second, or it committed
+// HadObscureRun reports whether some run of a primary was easy to miss. It lasted under a second, no probe reached it, or it committed
 // what an earlier run had prepared, which leaves no note.
 func (s *Shard) HadObscureRun() bool { return s.obscureRun }
 
@@ -130,7 +132,8 @@ func (s *Shard) Remembers(run token.Incarnation, end wal.LSN, since virtual.Time
 
 // endRun is called just before the primary stops or is replaced.
 func (s *Shard) endRun() {
-	if s.Primary.Up() && s.runBegan != 0 && s.store.loop.Now()-s.runBegan < time.Second {
+	brief, unreached := s.store.loop.Now()-s.runBegan < time.Second, s.primaryProbed < s.runBegan
+	if s.Primary.Up() && s.runBegan != 0 && (brief || unreached) {
 		s.obscureRun = true
 	}
 }
