@@ -26,6 +26,8 @@ type Rig interface {
 	Effects(shard keyspace.Shard, host Host) keeper.Effects
 	// Stream takes the place of stream.Run.
 	Stream(ctx context.Context, target postgres.Target, sink stream.Sink) error
+	// HoldsSave reports whether a periodic save must wait just now, so that reads can be timed with and without it.
+	HoldsSave() bool
 	// Sends and Takes report whether a message goes on its way. They may replace its parts.
 	Sends(to placement.NodeID, message protocol.Message) (protocol.Message, bool)
 	Takes(from placement.NodeID, message *protocol.Message) bool

@@ -11,7 +11,7 @@ import (
 func (n *node) startSaving() {
 	n.dataDir.Start(datadir.Options{
 		Cache: n.cache, Shards: len(n.cluster.View().Spec.Shards), Owner: n.rowsOwner, Seating: n.seating, Logger: n.logger,
-		Memory: n.memory,
+		Memory: n.memory, Held: func() bool { return n.rig != nil && n.rig.HoldsSave() },
 	})
 }
 

@@ -16,6 +16,7 @@
 //	surge    as changes, with a multiple of the commits
 //	crowd    as reads, while as many clients again connect at once
 //	restart  as reads, after the whole node has stopped in order and started again
+//	saving   as reads, after timing the hits with and without a periodic save
 //	pause    as changes, while the whole node is stopped
 //
 // The defaults are ten times Tramline's load, on a tenth of its rows:
@@ -137,6 +138,7 @@ func main() {
 	flag.DurationVar(&p.settle, "settle", 4*time.Second, "time before a stage is measured")
 	flag.DurationVar(&p.measure, "for", 4*time.Second, "time for which it is measured")
 	flag.DurationVar(&p.pause, "pause", 10*time.Second, "length of the pause")
+	flag.DurationVar(&p.saving, "saving-for", 30*time.Second, "time for which a save is compared with none")
 	flag.Float64Var(&p.surge, "surge", 15, "the surge's multiple of the commits")
 	flag.Parse()
 
@@ -169,6 +171,13 @@ func benchmark(ctx context.Context, o Options, p pacing, names []string) error {
 			}
 			fmt.Println(outcome)
 			wrong += outcome.wrong
+		}
+		if s.saves {
+			comparison, err := c.compareSaving(ctx, s, p.saving)
+			if err != nil {
+				return err
+			}
+			fmt.Print(comparison)
 		}
 		result, err := c.run(ctx, s, p)
 		if err != nil {

@@ -24,12 +24,14 @@ type stage struct {
 	pause time.Duration
 	// restarts says that the whole node restarts first, and crowds that more clients connect during the measurement.
 	restarts, crowds bool
+	// saves says that its hits are first timed with and without a periodic save.
+	saves bool
 }
 
 // pacing shapes the stages.
 type pacing struct {
-	settle, measure, pause time.Duration
-	surge                  float64
+	settle, measure, pause, saving time.Duration
+	surge                          float64
 }
 
 func (p pacing) stages(o Options, names []string) (stages []stage, _ error) {
@@ -40,13 +42,14 @@ func (p pacing) stages(o Options, names []string) (stages []stage, _ error) {
 		"reads":   {changes: o.Changes, misses: o.Misses, reads: o.Reads},
 		"crowd":   {changes: o.Changes, misses: o.Misses, reads: o.Reads, crowds: true},
 		"restart": {changes: o.Changes, misses: o.Misses, reads: o.Reads, restarts: true},
+		"saving":  {changes: o.Changes, misses: o.Misses, reads: o.Reads, saves: true},
 		"surge":   {changes: o.Changes * p.surge},
 		"pause":   {changes: o.Changes, pause: p.pause},
 	}
 	for _, name := range names {
 		s, ok := known[name]
 		if !ok {
-			return nil, fmt.Errorf("there is no stage %q; choose from idle, changes, misses, reads, crowd, restart, surge and pause", name)
+			return nil, fmt.Errorf("there is no stage %q; choose from idle, changes, misses, reads, crowd, restart, saving, surge and pause", name)
 		}
 		s.name = name
 		stages = append(stages, s)

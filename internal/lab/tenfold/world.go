@@ -20,6 +20,8 @@ type world struct {
 	measurement atomic.Int64
 	// deaf has the whole node overlook the commits in its feeds, to show that the clients' check can fail.
 	deaf atomic.Bool
+	// saveHeld keeps its periodic save waiting.
+	saveHeld atomic.Bool
 
 	// held has the whole node's slots, once placed is set. The node that sets placing writes them.
 	held            keyspace.SlotSet

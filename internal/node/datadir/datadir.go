@@ -53,7 +53,9 @@ type Options struct {
 	Memory *memory.Memory
 	// Seating is for the next process.
 	Seating func() Seating
-	Logger  *slog.Logger
+	// Held reports whether a benchmark keeps a periodic save waiting.
+	Held   func() bool
+	Logger *slog.Logger
 }
 
 // Dir is a node's data_dir. A nil Dir is that of a node which has none, and does nothing.

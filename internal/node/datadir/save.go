@@ -139,6 +139,10 @@ func (d *Dir) scan(scanner *saved.Scanner, why occasion) error {
 		stopping = d.stopping
 	}
 	for due := time.Now(); d.ctx.Err() == nil; {
+		if why == periodic && d.Held() {
+			time.Sleep(10 * time.Millisecond)
+			continue
+		}
 		written, done := scanner.Step()
 		if d.progress.Add(1); done {
 			return nil
