@@ -21,8 +21,6 @@ const (
 	// The blocks that a save is filling take about bufferBytes together.
 	bufferBytes                 = 8 << 20
 	smallestBlock, largestBlock = 16 << 10, 128 << 10
-	// stepPieces is how much of the memory a step scans, about a quarter of a millisecond's worth.
-	stepPieces = 4
 )
 
 // NoPlace says why a shard cannot be saved just now. Its earlier file is still good.
@@ -127,45 +125,51 @@ type Scanner struct {
 type pendingBlock struct {
 	codec.Encoder
 	rows int64
+	// fullAt is the size at which it is written.
+	fullAt int
 }
 
 // Scanner must follow Create.
 func (s *Save) Scanner() *Scanner {
-	return &Scanner{save: s, savings: slices.Clone(s.savings), pending: make([]pendingBlock, len(s.savings))}
+	sc := &Scanner{save: s, savings: slices.Clone(s.savings), pending: make([]pendingBlock, len(s.savings))}
+	for i := range sc.pending {
+		// Shards' blocks fill at one pace, and would otherwise all be written at once.
+		sc.pending[i].fullAt = max(1, s.blockBytes*(i+1)/len(sc.pending))
+	}
+	return sc
 }
 
-// Step does a little of the work, and returns how many bytes it wrote.
-func (sc *Scanner) Step() (written int64, done bool) {
-	for piece := 0; piece < stepPieces && !done; piece++ {
-		done = !sc.scanPiece()
-	}
+// Step scans one piece of the memory, in about a tenth of a millisecond, and returns how many bytes of rows it took.
+func (sc *Scanner) Step() (taken int64, done bool) {
+	taken, more := sc.scanPiece()
+	done = !more
 	anyLeft := false
 	for i, saving := range sc.savings {
 		if saving == nil {
 			continue
 		}
 		block := &sc.pending[i]
-		if size := len(block.Buf); size >= sc.save.blockBytes || (done && size > 0) {
-			if written += int64(size); !sc.save.Files[i].write(block.Buf, block.rows, &sc.scratch) {
+		if size := len(block.Buf); size >= block.fullAt || (done && size > 0) {
+			if !sc.save.Files[i].write(block.Buf, block.rows, &sc.scratch) {
 				sc.savings[i] = nil
 			}
-			block.Buf, block.rows = block.Buf[:0], 0
+			block.Buf, block.rows, block.fullAt = block.Buf[:0], 0, sc.save.blockBytes
 		}
 		anyLeft = anyLeft || sc.savings[i] != nil
 	}
-	return written, done || !anyLeft
+	return taken, done || !anyLeft
 }
 
-// scanPiece reports whether there is more to scan.
-func (sc *Scanner) scanPiece() bool {
+func (sc *Scanner) scanPiece() (taken int64, more bool) {
 	if sc.cursor >= sc.end && !sc.takePart() {
-		return false
+		return 0, false
 	}
 	sc.cursor, _ = sc.save.cache.ScanSaved(sc.savings, sc.cursor, func(shard keyspace.Shard, row *follow.SavedRow) {
 		rowCodec.Encode(&sc.pending[shard].Encoder, row)
 		sc.pending[shard].rows++
+		taken += int64(len(row.Key) + len(row.Row))
 	})
-	return sc.cursor < sc.end || sc.takePart()
+	return taken, sc.cursor < sc.end || sc.takePart()
 }
 
 func (sc *Scanner) takePart() bool {

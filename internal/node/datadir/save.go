@@ -143,7 +143,7 @@ func (d *Dir) scan(scanner *saved.Scanner, why occasion) error {
 			time.Sleep(10 * time.Millisecond)
 			continue
 		}
-		written, done := scanner.Step()
+		taken, done := scanner.Step()
 		if d.progress.Add(1); done {
 			return nil
 		}
@@ -157,7 +157,7 @@ func (d *Dir) scan(scanner *saved.Scanner, why occasion) error {
 		if why == periodic {
 			// Time that a slow disk has taken is not made up for.
 			due = slices.MaxFunc([]time.Time{due, time.Now().Add(-time.Millisecond)}, time.Time.Compare)
-			due = due.Add(timeFor(written, peakRate))
+			due = due.Add(timeFor(taken, peakRate))
 			time.Sleep(time.Until(due))
 		} else {
 			runtime.Gosched()
