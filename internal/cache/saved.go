@@ -64,11 +64,10 @@ func (c *Cache) TakeSaved(now clock.Instant, id keyspace.Shard, rows []follow.Sa
 	for taken := true; taken && count < len(rows); {
 		group := rows[count:min(count+memory.PrefetchKeys, len(rows))]
 		var keys [memory.PrefetchKeys]string
-		var rowBytes [memory.PrefetchKeys]int
 		for i := range group {
-			keys[i], rowBytes[i] = group[i].Key, len(group[i].Row)
+			keys[i] = group[i].Key
 		}
-		c.memory.PrefetchNew(keys[:len(group)], &rowBytes)
+		c.memory.PrefetchMissing(keys[:len(group)])
 		taken, abandoned = false, "the shard has left the configuration"
 		c.withShard(id, func(s *shard) { taken, abandoned = s.keepers.TakeSaved(now, group, tally) })
 		if taken {

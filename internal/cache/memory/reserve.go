@@ -24,20 +24,6 @@ func (s *Memory) Reserve(part int, entries, bytes int64) {
 	}
 }
 
-// PrefetchNew is PrefetchMissing for keys that are about to be stored, with rows of some sizes. It also asks for the memory that those will take.
-//
-//go:norace
-func (s *Memory) PrefetchNew(keys []string, rowBytes *[PrefetchKeys]int) {
-	guesses := s.prefetchStrings(keys, new([PrefetchKeys]guess))
-	for _, g := range guesses {
-		hintRead((*byte)(unsafe.Pointer(g.partition.misses.set(g.hash))), 1)
-		hintRead((*byte)(unsafe.Pointer(&g.partition.main)), 2)
-	}
-	for i, g := range guesses {
-		g.partition.hintRecord(g.partition.main.head, min(headerBytes+len(keys[i])+rowBytes[i], maxPrefetchBytes))
-	}
-}
-
 const (
 	// leastEntryBytes is less than any entry takes, and keeps a wrong count from giving the index over a quarter of the bytes.
 	leastEntryBytes = 48
