@@ -104,6 +104,7 @@ func (o *Options) check() error {
 
 func main() {
 	runIfNode()
+	runIfCrowd()
 	o := defaultOptions()
 	flag.IntVar(&o.Nodes, "nodes", o.Nodes, "nodes, of which one is whole")
 	flag.IntVar(&o.Shards, "shards", o.Shards, "shards, of three members each")

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/freshet/freshet/internal/config/tlstest"
 	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
@@ -78,5 +79,23 @@ func TestAnswersAreRightUntilTheNodeOverlooksChanges(t *testing.T) {
 	await("a wrong answer", func() bool { return wrong > 0 })
 	if first := c.clients.firstWrong(); !strings.Contains(first, "stale") {
 		t.Errorf("the first wrong answer is not stale: %s", first)
+	}
+}
+
+func TestTheWholeNodeRestartsFromItsSavedRowsUnderTLS(t *testing.T) {
+	o, certificate := defaultOptions(), tlstest.New(t)
+	o.Nodes, o.Shards, o.Rows, o.Memory, o.Clients, o.Threads = 3, 2, 4000, "64MiB", 4, 1
+	o.SaveRows, o.Passwords, o.Cert, o.Key = true, true, certificate.Cert, certificate.Key
+	c, err := start(t.Context(), o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.close()
+	r, err := c.restart(t.Context(), stage{changes: 200, reads: 1000})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if log := c.logTail(0); r.wrong > 0 || r.firstHit == 0 || !strings.Contains(log, "loaded the saved rows") {
+		t.Errorf("%d answers were wrong. %v\n%s", r.wrong, r, log)
 	}
 }

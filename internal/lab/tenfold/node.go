@@ -44,6 +44,17 @@ func (f files) of(index int, suffix string) string {
 	return filepath.Join(string(f), string(nodeName(index))+suffix)
 }
 
+func (f files) readOptions(into *Options) error {
+	text, err := os.ReadFile(f.options())
+	if err == nil {
+		err = json.Unmarshal(text, into)
+	}
+	if err != nil {
+		return fmt.Errorf("read the options: %w", err)
+	}
+	return nil
+}
+
 // runIfNode does not return if this process is a node. That ends with its standard input.
 func runIfNode() {
 	if len(os.Args) != 4 || os.Args[1] != nodeWord {
@@ -66,12 +77,8 @@ func runIfNode() {
 
 func runNode(dir files, index int) error {
 	r := &rig{index: index}
-	text, err := os.ReadFile(dir.options())
-	if err != nil {
+	if err := dir.readOptions(&r.Options); err != nil {
 		return err
-	}
-	if err := json.Unmarshal(text, &r.Options); err != nil {
-		return fmt.Errorf("read the options: %w", err)
 	}
 	cfg, err := config.Load(dir.of(index, ".yaml"))
 	if err != nil {

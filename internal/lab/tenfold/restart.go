@@ -152,16 +152,3 @@ func (c *cluster) settleFiles() (bytes int64, _ error) {
 	}
 	return bytes, nil
 }
-
-// crowd has as many clients again connect at once, and then hang up.
-func (c *cluster) crowd() error {
-	began := time.Now()
-	conns, err := c.dialAll()
-	if err == nil {
-		fmt.Printf("%d more clients connected in %v.\n", len(conns), time.Since(began).Round(time.Millisecond))
-	}
-	for _, conn := range conns {
-		_ = unix.Close(conn.socket)
-	}
-	return err
-}

@@ -91,7 +91,7 @@ func (c *cluster) run(ctx context.Context, s stage, p pacing) (r result, err err
 	c.world.oldest.Store(0)
 	began, before := time.Now(), c.read()
 	if s.crowds {
-		if err := c.crowd(); err != nil {
+		if err := c.crowd(ctx); err != nil {
 			return r, err
 		}
 	}
