@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"os"
 	"sync/atomic"
 	"testing"
@@ -20,14 +21,32 @@ func withWatches(s Scenario, done func(*watchers)) Scenario {
 		s.Play(w)
 		w.awaitCalm()
 		w.awaitAttended(w.unhealthy)
+		w.quiet = true // The clients' misses go first, and may take all of a small origin limit.
 		ws.awaitCurrent()
 		done(ws)
 	}}
 }
 
+// hasNoViolation runs a scenario's seeds, or those that the flags ask for.
+func hasNoViolation(t *testing.T, s Scenario, seeds uint64) {
+	t.Helper()
+	if *seedFlag != 0 {
+		if violation := s.Run(*seedFlag, os.Stdout).Violation; violation != nil {
+			t.Error(violation)
+		}
+		return
+	}
+	if testing.Short() || raceDetector {
+		seeds = min(seeds, 10)
+	}
+	failures, _ := sweep(s, *firstFlag, cmp.Or(*seedsFlag, seeds), 10)
+	for _, f := range failures {
+		t.Errorf("%v\nreplay: go test ./internal/lab/sim -run '^%s$' -seed %d", f.Violation, t.Name(), f.seed)
+	}
+}
+
 func TestWatchesKeepThePromises(t *testing.T) {
 	t.Parallel()
-	const seeds = 200
 	for _, s := range []Scenario{Random, Random.WithTickets(), Lists} {
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()
@@ -38,20 +57,9 @@ func TestWatchesKeepThePromises(t *testing.T) {
 				lapses.Add(int64(ws.lapses))
 				losses.Add(int64(ws.losses))
 			}).tolerating(check.Unwatched)
-			if *seedFlag != 0 {
-				t.Log(s.Run(*seedFlag, os.Stdout).Violation)
-				return
-			}
-			count := max(*seedsFlag, seeds)
-			if *seedsFlag == 0 && (testing.Short() || raceDetector) {
-				count = seeds / 20
-			}
-			failures, _ := sweep(s, *firstFlag, count, 10)
-			for _, f := range failures {
-				t.Errorf("%v\nreplay: go test ./internal/lab/sim -v -run '^%s$' -seed %d", f.Violation, t.Name(), f.seed)
-			}
+			hasNoViolation(t, s, 200)
 			t.Logf("%d values, %d lapses, %d losses", values.Load(), lapses.Load(), losses.Load())
-			if values.Load() == 0 || lapses.Load() == 0 {
+			if *seedFlag == 0 && (values.Load() == 0 || lapses.Load() == 0) {
 				t.Error("the scenario exercises too little")
 			}
 		})
@@ -90,14 +98,7 @@ func TestWatchesStayCurrentWhileReadsCanBeAnswered(t *testing.T) {
 	} {
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()
-			if *seedFlag != 0 {
-				t.Log(s.Run(*seedFlag, os.Stdout).Violation)
-				return
-			}
-			failures, _ := sweep(s, *firstFlag, max(*seedsFlag, 10), 3)
-			for _, f := range failures {
-				t.Errorf("seed %d: %v", f.seed, f.Violation)
-			}
+			hasNoViolation(t, s, 10)
 		})
 	}
 }
