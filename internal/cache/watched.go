@@ -20,6 +20,9 @@ func (c *Cache) tellListener(commits []origin.Commit) {
 	}
 }
 
+// Watched implements follow.Readers.
+func (s *waiting) Watched() bool { return s.cache.listener.Load() != nil }
+
 // Owner returns the shard whose queues a read of the key would join, if there is one.
 func (c *Cache) Owner(key string) (id keyspace.Shard, known bool) {
 	l := c.knowledge.Layout()

@@ -119,7 +119,7 @@ func (k *Keeper) StreamPause() time.Duration {
 	case k.nodes.Waiting() || k.guard.AwaitsReplay() && k.stream.FromPrimary():
 		return 0
 	case k.nodes.Following():
-		return feed.Tick
+		return k.prober.Tick
 	}
 	return prober.Interval
 }

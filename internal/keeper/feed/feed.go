@@ -17,6 +17,8 @@ const (
 	feedWindow = 4 * protocol.PollAfterBytes
 	// Tick paces the feed that no read waits for.
 	Tick = prober.Tick
+	// watchedTick takes its place for a node that has watches. The stream and the probes keep up with that: see journal/watches.md.
+	watchedTick = Tick / 2
 	// A tick's feed comes after the stream has been read, and waits a little for the probe.
 	feedAfterTick, feedPatience = time.Millisecond, 4 * time.Millisecond
 )
@@ -49,6 +51,7 @@ func (f *Feed) Step(now clock.Instant, describe Describe) {
 	defer func() { f.nodes.shared, f.nodes.listed = piece{}, listed{} }()
 	f.nodes.awaitProbe = false
 	f.stepLookbacks()
+	f.prober.Tick = Tick
 	for _, n := range f.nodes.list {
 		f.stepChanged(now, n)
 		n.reportDue = n.reportDue || f.dialed(n)
@@ -59,6 +62,7 @@ func (f *Feed) Step(now clock.Instant, describe Describe) {
 		}
 		if n.follows {
 			f.nodes.followers++
+			f.prober.Tick = min(f.prober.Tick, n.tick())
 		}
 		if n.need <= n.sent || n.provenAt >= n.needSince || now.Sub(n.needSince) > protocol.Bound {
 			n.need, n.position = 0, 0
@@ -76,6 +80,13 @@ func (f *Feed) hasStreamed(n *Node) bool {
 	return hasProof || n.position > n.sent
 }
 
+func (n *Node) tick() time.Duration {
+	if n.watched {
+		return watchedTick
+	}
+	return Tick
+}
+
 // nextFeed returns nil unless there is something that the node should hear now.
 func (f *Feed) nextFeed(now clock.Instant, n *Node) *protocol.Feed {
 	l, state := f.log, n.state(f.log)
@@ -83,7 +94,7 @@ func (f *Feed) nextFeed(now clock.Instant, n *Node) *protocol.Feed {
 	if state == listening || state == stranded || hasAll {
 		return nil
 	}
-	due := n.fedAt.Add(-feedAfterTick).Next(Tick).Add(feedAfterTick)
+	due := n.fedAt.Add(-feedAfterTick).Next(n.tick()).Add(feedAfterTick)
 	if f.stream.ValidatesSoon() {
 		due = due.Add(feedPatience)
 	}

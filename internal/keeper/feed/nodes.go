@@ -48,6 +48,8 @@ type Nodes struct {
 type Node struct {
 	id           placement.NodeID
 	registration protocol.Registration
+	// watched is as in its last poll.
+	watched bool
 	// former is the registration that this one replaced.
 	former   protocol.Registration
 	slots    *keyspace.SlotSet // nil until the registration's slots arrive

@@ -39,6 +39,7 @@ func (f *Feed) Polled(now clock.Instant, n *Node, poll *protocol.Poll) {
 	n.follows = poll.Follow != 0 && !poll.Listens
 	n.backlogged, n.opinion = poll.Backlogged, poll.Opinion
 	n.shares, n.congested = poll.Shares, poll.Congested
+	n.watched = poll.Watched
 	n.unapplied.release(poll.Applied)
 	f.noteProgress(now, n, poll)
 	n.facts, n.noted, n.scoutFrom = poll.Facts, poll.Noted, cmp.Or(poll.ScoutFrom, n.scoutFrom)

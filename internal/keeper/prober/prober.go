@@ -6,6 +6,8 @@
 package prober
 
 import (
+	"time"
+
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/keeper/proof"
 	"github.com/freshet/freshet/internal/model/clock"
@@ -65,6 +67,9 @@ const (
 
 // Prober schedules the questions to the members, one at a time for each.
 type Prober struct {
+	// Tick is the shortest that any node's feed has.
+	Tick time.Duration
+
 	config  Config
 	effects Effects
 	alarm   *clock.Alarm
@@ -83,7 +88,7 @@ type Prober struct {
 // New returns a prober that enters its answers in a ledger.
 func New(now clock.Instant, config Config, effects Effects, alarm *clock.Alarm, ledger *proof.Ledger) *Prober {
 	ledger.Leadership.Recall(now, config.Record)
-	return &Prober{config: config, effects: effects, alarm: alarm, ledger: ledger, started: now, members: make([]probe, len(config.Spec.Members))}
+	return &Prober{Tick: Tick, config: config, effects: effects, alarm: alarm, ledger: ledger, started: now, members: make([]probe, len(config.Spec.Members))}
 }
 
 // Reconfigure takes new settings or a new record. The list of members must stay the same.

@@ -115,7 +115,7 @@ func (pr *Prober) probeDue(now clock.Instant, member int, needs Needs) clock.Ins
 	case Held:
 		return again(heldGap)
 	case Young:
-		return min(regular, p.sent.Add(tickLead).Next(Tick))
+		return min(regular, p.sent.Add(tickLead).Next(pr.Tick))
 	case Regular:
 	}
 	return regular
