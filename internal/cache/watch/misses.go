@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -42,6 +43,8 @@ type queue struct {
 	// changed are the watches whose keys the feed has named. They go ahead of the rest, which may be a whole cold start.
 	changed, rest []*watch
 	asks          int
+	// reason explains a miss.
+	reason string
 	// trouble is the reason of the last refusal that another node may not share. It counts until troubledUntil.
 	trouble       string
 	troubledUntil clock.Instant
@@ -76,12 +79,14 @@ func (m *misses) queueOf(key string) *queue {
 		place = 1 + int(shard)
 	}
 	for place >= len(m.byShard) {
-		m.byShard = append(m.byShard, new(queue))
+		q := &queue{reason: "the node does not know which shard owns the key"}
+		if shard := len(m.byShard) - 1; shard >= 0 {
+			q.reason = fmt.Sprintf("shard %d: the node has no copy of the row that it can prove fresh, and has asked for one", shard)
+		}
+		m.byShard = append(m.byShard, q)
 	}
 	return m.byShard[place]
 }
-
-const awaitsAnswer = "the node has no fresh copy of the row, and is getting one"
 
 // add takes a watch that has missed. Its last answer bounds the present lease, so only a round must uncover it.
 func (m *misses) add(now clock.Instant, w *watch, inRound bool) {
@@ -97,7 +102,7 @@ func (m *misses) add(now clock.Instant, w *watch, inRound bool) {
 	case w.state == unread:
 		w.state = uncovered
 	case w.state == covered && inRound && !flaw.On(flaw.WatchUncovered):
-		w.uncover(now, awaitsAnswer)
+		w.uncover(now, q.reason)
 	case w.state == uncovered && now < q.troubledUntil && now.Sub(w.uncoveredAt) >= patience:
 		w.end(read.Elsewhere, q.trouble)
 		return
