@@ -79,11 +79,16 @@ func TestWhatAWatcherHears(t *testing.T) {
 		play func(*story)
 		want []string
 	}{
-		"no node answers":                  {func(s *story) { s.pass(firstValueWait) }, []string{"error"}},
-		"a lease ends, and is renewed":     {func(s *story) { s.reply(900*ms, "a"); s.pass(900 * ms); s.reply(900 * ms) }, []string{"a", "error", "a"}},
-		"a lease is cut short":             {func(s *story) { s.reply(900*ms, "a"); s.reply(100 * ms); s.pass(100 * ms) }, []string{"a", "error"}},
-		"a row comes with no lease":        {func(s *story) { s.reply(0, "a") }, []string{"error"}},
-		"a miss is brief":                  {func(s *story) { s.reply(900*ms, "a"); s.reply(900*ms, "refused"); s.pass(800 * ms); s.reply(900*ms, "unchanged") }, []string{"a"}},
+		"no node answers":              {func(s *story) { s.pass(firstValueWait) }, []string{"error"}},
+		"a lease ends, and is renewed": {func(s *story) { s.reply(900*ms, "a"); s.pass(900 * ms); s.reply(900 * ms) }, []string{"a", "error", "a"}},
+		"a lease is cut short":         {func(s *story) { s.reply(900*ms, "a"); s.reply(100 * ms); s.pass(100 * ms) }, []string{"a", "error"}},
+		"a row comes with no lease":    {func(s *story) { s.reply(0, "a") }, []string{"error"}},
+		"a miss is brief": {func(s *story) {
+			s.reply(900*ms, "a")
+			s.reply(900*ms, "refused")
+			s.pass(800 * ms)
+			s.reply(900*ms, "unchanged")
+		}, []string{"a"}},
 		"a miss lasts":                     {func(s *story) { s.reply(900*ms, "a"); s.reply(5000*ms, "refused"); s.pass(900 * ms) }, []string{"a", "error"}},
 		"a move is brief":                  {func(s *story) { s.reply(900*ms, "a"); s.move(); s.reply(5000*ms, "unchanged"); s.pass(2000 * ms) }, []string{"a"}},
 		"a move ends under no lease":       {func(s *story) { s.reply(900*ms, "a"); s.move(); s.reply(0, "unchanged") }, []string{"a", "error"}},

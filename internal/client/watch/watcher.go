@@ -41,6 +41,8 @@ type Watcher struct {
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
+	// Watchers that start or stop take door before mu. Otherwise replies and ticks would queue for mu behind a crowd of them.
+	door sync.Mutex
 	// Watchers take their news under mu's read lock, so that thousands which are woken together do not queue for it.
 	mu     sync.RWMutex
 	ledger Ledger
@@ -148,6 +150,8 @@ func (w *Watcher) Follow(ctx context.Context, key, token string, tell func(News)
 }
 
 func (w *Watcher) add(key, token string, bell chan struct{}) *Watch {
+	w.door.Lock()
+	defer w.door.Unlock()
 	w.mu.Lock()
 	defer w.unlock()
 	if w.life.Err() != nil {
@@ -165,6 +169,8 @@ func (w *Watcher) add(key, token string, bell chan struct{}) *Watch {
 }
 
 func (w *Watcher) remove(watch *Watch) {
+	w.door.Lock()
+	defer w.door.Unlock()
 	w.mu.Lock()
 	defer w.unlock()
 	w.ledger.Remove(watch)
