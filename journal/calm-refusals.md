@@ -68,6 +68,20 @@ A late timer does not show that, since a machine that merely stalls has one too.
 
 The machine's noise is as large as these differences. In the real size's cold start, a node's oldest proof of 64 was typically 0.5 to 0.6 s old. We expect most to have been under 0.4 s, but have no sample of them.
 
+## At the real size again
+
+01ccd6c7 had these rules with gates that never narrow, and [more room for garbage](room-for-garbage.md), which by itself had given 14 s on other machines. So this one run does not show the rules' own gain.
+
+| | f422b8d0 | 01ccd6c7 |
+| --- | --- | --- |
+| Origin reads a second from 3 to 9 s, thousands | 151 to 196 | 220 to 235 |
+| The first second with under 5% of the reads from the origin | 17 | 15 |
+| From cold to 95% absorbed, s | 22 | 24 |
+| Keys refused in the 20 s before the first fault | 39,591 | 30,295 |
+
+One generator's host took 5.5 of its 8 cores, and for a while it could send only a tenth of its reads. It had 1,274,000 of the 1,278,000 refusals from 14 to 35 s, and 29,973 of those in the last row.
+The other nineteen had none from 19 to 54 s, and 322 in the last second before the zone was lost. So **both aims are missed as the bench counts them,** and are met or nearly met without that machine.
+
 ## What stands in the way
 
 - **A client whose replies take over 200 ms** keeps 256 reads in flight, and sheds a burst. It cannot tell its own starved machine from a node's queue.

@@ -50,6 +50,9 @@ The first change alone made a slow store's probes worse, and we did not find out
 
 **Late replay still costs 1,400 probes a second.** A commit from the primary's stream takes a round of all three members, and often a second.
 
+On real servers, `workloads/faults/replay.yaml` at a quarter of its rates showed no gain: probes took 20.4 s beside 20.7, and each fault's `lost_s` was that of the shard without one, in both builds.
+It also has strict reads, each of which takes a round. We did not sort its probes by their cause.
+
 On real servers with no fault, probes took 1.01 and 1.17 s in 15 s, beside 1.07 and 1.26 before and 1.62 and 1.70 under 0.5. So the half is still missed.
 A shard has 222 probes a second: 59 regular, 137 for 160 own writes, 14 for ticks and 12 others. The regular ones find their backends' caches cold, and by [their known costs](probe-cost.md) take nearly half of the time.
 The spare keeper could ask half as often, which would save about a tenth. Its locks last 400 ms, so one late answer would then cost it its share. That was not built.
