@@ -12,6 +12,7 @@ import (
 var bypassTrips = Bypass{Tables: []string{"trips"}}
 
 func TestCommandsOnEitherSideOfAMoveToAnotherEtcdAllStand(t *testing.T) {
+	t.Parallel()
 	for _, busier := range []int{0, 1} {
 		t.Run(fmt.Sprint("more commands at node ", busier), func(t *testing.T) {
 			w := newWorld(t)
@@ -82,6 +83,7 @@ func TestNoClockDecidesBetweenTwoSetsOfRecords(t *testing.T) {
 }
 
 func TestANodeThatReturnsLateBringsItsMarksAndUndoesNoNewFile(t *testing.T) {
+	t.Parallel()
 	for founders, want := range map[int]int{1: 2, 3: 3} {
 		t.Run(fmt.Sprint("the founder's limit is ", founders), func(t *testing.T) {
 			elder, founder := refound(t, file("xy", founders), func(w *world, _ *Cluster) {

@@ -36,6 +36,7 @@ func losing(t *testing.T, nodes, lost int) (*world, *Cluster, []placement.NodeID
 }
 
 func TestAMarkThatHalfOfTheNodesMightNotHearOfWaitsForTheOperatorsWord(t *testing.T) {
+	t.Parallel()
 	for _, size := range [][2]int{{2, 1}, {4, 2}, {5, 3}} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			_, c, lost := losing(t, size[0], size[1])
@@ -70,6 +71,7 @@ func TestASilentMinorityHoldsUpNoMarkAndIsForgotten(t *testing.T) {
 }
 
 func TestOnlyAProcessAtTheSameAddressShowsThatASilentOneHasStopped(t *testing.T) {
+	t.Parallel()
 	for address, want := range map[string]error{"": nil, "peer_advertise: 127.0.0.1:1\n": errUntold} {
 		for _, removed := range []bool{false, true} {
 			t.Run(fmt.Sprint(want == nil, removed), func(t *testing.T) {

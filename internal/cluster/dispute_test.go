@@ -69,6 +69,7 @@ func (f *fleet) editAll(file string) {
 }
 
 func TestARolloutBringsBackAMemberThatWasOut(t *testing.T) {
+	t.Parallel()
 	for name, mark := range map[string]func(*fleet, string){"by a rollout": (*fleet).roll, "by an edit": (*fleet).editAll} {
 		t.Run(name, func(t *testing.T) {
 			f := fleetWith(t, file("xy", 1))
@@ -81,6 +82,7 @@ func TestARolloutBringsBackAMemberThatWasOut(t *testing.T) {
 }
 
 func TestARollbackThatCouldDoHarmStopsTheClusterUntilItIsPublished(t *testing.T) {
+	t.Parallel()
 	for name, files := range map[string][2]string{
 		"another relation":            {withTables("trips", 1), withTables("{name: trips, relation: next}", 1)},
 		"one member for another":      {file("xy", 1), file("xz", 1)},
@@ -109,6 +111,7 @@ func TestARollbackThatCouldDoHarmStopsTheClusterUntilItIsPublished(t *testing.T)
 }
 
 func TestARolloutThatCannotEndStopsTheCluster(t *testing.T) {
+	t.Parallel()
 	before := storeOn("quorum", "xy")
 	for name, files := range map[string][2]string{
 		"the files differ":        {storeOn("quorum", "xyz"), storeOn("quorum", "xyz") + "origin_limit: 2\n"},
@@ -137,6 +140,7 @@ func TestAStaleMachineThatOutlivesALargerClusterBringsNoMemberBack(t *testing.T)
 }
 
 func TestAStaleFileBringsBackNoTableAndNoRelation(t *testing.T) {
+	t.Parallel()
 	const was = "trips, secrets"
 	for change, is := range map[string]string{"a relation": "{name: trips, relation: next}, secrets", "a table": "trips"} {
 		for way, arrive := range map[string]func(a, b *machine) *machine{
@@ -197,6 +201,7 @@ func emptied(t *testing.T, was, is string) (current, stale *machine) {
 }
 
 func TestFilesThatContradictEachOtherAfterEtcdWasEmptiedStopTheCluster(t *testing.T) {
+	t.Parallel()
 	for name, files := range map[string][2]string{
 		"a member":   {file("x", 1), file("xy", 1)},
 		"a relation": {file("x", 1), withTables("{name: trips, relation: next}", 1)},
@@ -255,6 +260,7 @@ func marking(t *testing.T) (*world, *route, *Cluster) {
 }
 
 func TestAMarkDoesNotComeBackWithASnapshotWhileNoNodeRuns(t *testing.T) {
+	t.Parallel()
 	for members, out := range map[string]bool{"xy": false, "x": true} {
 		t.Run(members, func(t *testing.T) {
 			w, r, a := marking(t)
@@ -333,6 +339,7 @@ func TestARoutingCanBeRolledBackAsTheRefusalsAdvise(t *testing.T) {
 }
 
 func TestARolloutAfterAnEditReplacesAMember(t *testing.T) {
+	t.Parallel()
 	for name, edits := range map[string][]string{
 		"the edit was of a limit":      {file("xy", 2)},
 		"the edits added another, too": {file("xyw", 1), file("xyw", 2)},

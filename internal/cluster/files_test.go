@@ -83,6 +83,7 @@ func file(hosts string, originLimit int) string {
 }
 
 func TestAFileFromBeforeTheLastChangeUndoesNothing(t *testing.T) {
+	t.Parallel()
 	for name, history := range map[string]func(a, b *machine){
 		"it was in force": func(a, b *machine) {
 			b.write(file("x", 2))
@@ -189,6 +190,7 @@ func (w *world) lose(r *route, meanwhile func()) {
 }
 
 func TestARolloutEndsThoughEtcdLosesItsDataHalfWay(t *testing.T) {
+	t.Parallel()
 	for _, founder := range []bool{false, true} {
 		t.Run(fmt.Sprint("a new node comes first: ", founder), func(t *testing.T) {
 			w := newWorld(t)

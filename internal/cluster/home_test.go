@@ -76,6 +76,7 @@ func aboutToMove(t *testing.T) (w *world, a, b *Cluster, way *route) {
 }
 
 func TestNoNodeTrustsTheRecordInAnEtcdThatAnotherHasLeft(t *testing.T) {
+	t.Parallel()
 	for _, target := range []string{"empty", "a copy"} {
 		t.Run(target, func(t *testing.T) {
 			w, a, b, old := aboutToMove(t)
@@ -120,6 +121,7 @@ func TestAnotherAddressOfTheSameEtcdLeavesNoNodeBehind(t *testing.T) {
 }
 
 func TestAnEtcdThatCouldNotBeClosedKeepsTheRecordUntilItsLastNodeHasLeft(t *testing.T) {
+	t.Parallel()
 	for _, by := range []string{"a reload", "its address"} {
 		for _, end := range []string{"moves", "restarts", "is stopped"} {
 			t.Run("by "+by+", and the other "+end, func(t *testing.T) {
@@ -195,6 +197,7 @@ func TestANodeThatStartsOnACopyOfEtcdSharesNoHomeWithTheOriginal(t *testing.T) {
 }
 
 func TestACopyFromAClustersFirstSecondsSharesNoHomeWithTheOriginal(t *testing.T) {
+	t.Parallel()
 	for name, named := range map[string]bool{"with a record": true, "before any record": false} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)

@@ -178,6 +178,7 @@ func TestANodeThatMissedAMarkDoesNotUndoIt(t *testing.T) {
 }
 
 func TestTheLossOfEtcdsDataChangesNoView(t *testing.T) {
+	t.Parallel()
 	for _, how := range []string{"restarted", "deleted"} {
 		t.Run(how, func(t *testing.T) {
 			w := newWorld(t)
@@ -226,6 +227,7 @@ func TestRecordsThatAreLostDuringUpkeepAreNotTakenForARemoval(t *testing.T) {
 }
 
 func TestSecondProcessWithOneNameIsRefused(t *testing.T) {
+	t.Parallel()
 	for _, late := range []time.Duration{0, 3 * objectionTime, (aliveSeconds + 1) * time.Second} {
 		t.Run(fmt.Sprint("at another address, and the objection is ", late, " late"), func(t *testing.T) {
 			w := newWorld(t)
@@ -404,6 +406,7 @@ func TestEtcdWithTLSAndAPassword(t *testing.T) {
 
 // A snapshot has the nodes' leases, and etcd keeps quiet about a watch on a revision that it has yet to reach.
 func TestNodesFollowAnEtcdThatWasRestoredFromASnapshot(t *testing.T) {
+	t.Parallel()
 	for _, history := range []string{"shorter", "longer"} {
 		t.Run(history, func(t *testing.T) {
 			w := newWorld(t)

@@ -12,6 +12,7 @@ func upgraded(t *testing.T, text, past string) (*world, *Cluster) {
 }
 
 func TestAnUpgradeEndsNoRefusal(t *testing.T) {
+	t.Parallel()
 	const census = `"System":7,"Timeline":1,"Members":[18446744073709551615,2],"Seats":null,"Others":null,"Waived":null,"Disowned":null`
 	for what, c := range map[string]struct {
 		past   string

@@ -26,6 +26,7 @@ func TestAClusterPutsBackNoKeyOfOneWithAPrefixInsideItsOwn(t *testing.T) {
 }
 
 func TestNoClusterStartsWhereItsKeysWouldMixWithAnothers(t *testing.T) {
+	t.Parallel()
 	for _, prefixes := range [][2]string{{"/freshet", "/freshet/marks"}, {"/freshet/past/x", "/freshet"}} {
 		t.Run(fmt.Sprint(prefixes), func(t *testing.T) {
 			w := newWorld(t)

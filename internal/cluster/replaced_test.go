@@ -77,6 +77,7 @@ func (n joiningSoon) Greet(context.Context, placement.Node) error {
 }
 
 func TestANodeWithAnotherStoresFileDoesNotOvertakeThoseThatStartWithIt(t *testing.T) {
+	t.Parallel()
 	for name, key := range map[string]aliveRecord{"the key is old": {Process: "killed"}, "the key is new": {Process: "next", Starting: true}} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)

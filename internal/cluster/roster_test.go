@@ -62,6 +62,7 @@ func TestOverlapMeansThatNoTwoSetsOfLocksAreDisjoint(t *testing.T) {
 }
 
 func TestOnlyMarksThatCouldSplitTheLocksWait(t *testing.T) {
+	t.Parallel()
 	for acks, want := range map[string]error{"primary": nil, "quorum": ErrUnsettled} {
 		t.Run(acks, func(t *testing.T) {
 			w := newWorld(t)
@@ -170,6 +171,7 @@ func TestANodeOutOfTouchHoldsUpWhatItWouldNotOverlap(t *testing.T) {
 }
 
 func TestAFileChangesMembersAsFarAsTheLocksOverlap(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		from, to string
 		want     error

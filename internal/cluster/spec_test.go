@@ -194,6 +194,7 @@ func TestAStoreTooLargeForEtcdIsRefusedByName(t *testing.T) {
 }
 
 func TestAFileMustKeepAMemberThatIsNotMarkedOut(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{"single", "reload", "restart"} {
 		t.Run(kind, func(t *testing.T) {
 			w := newWorld(t)

@@ -146,6 +146,7 @@ func TestANodeThatStartsAfterTheLastReplicaWasRemovedKeepsToWhatItHadShown(t *te
 }
 
 func TestAPrimaryThatNeverHadAReplicaServesWhatAnOpenTransactionHasChanged(t *testing.T) {
+	t.Parallel()
 	for name, rest := range map[string]string{"idle": "", "after ANALYZE": "ANALYZE trips", "in a statement": "SELECT pg_sleep(600)"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

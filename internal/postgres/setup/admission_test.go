@@ -41,6 +41,7 @@ func promoted(t *testing.T, spec config.Spec, ddl, later string) *pgshard.Member
 }
 
 func TestAPromotedServerTakesNoWriteUntilItIsAdmitted(t *testing.T) {
+	t.Parallel()
 	for name, shards := range map[string]int{"one shard": 1, "two shards": 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -102,6 +103,7 @@ func TestAHeldWriterGoesOnOnceAKeeperAdmits(t *testing.T) {
 }
 
 func TestTheInterlockCanBeRemovedFromAServerThatHoldsWrites(t *testing.T) {
+	t.Parallel()
 	off := specOf(1)
 	off.Shards[0].Interlock = config.InterlockOff
 	for name, removal := range map[string]string{"drop": "DROP SCHEMA freshet CASCADE", "off": setup.SQL(off, 0, pgshard.TierRole)} {
@@ -179,6 +181,7 @@ func restartAsStandby(t *testing.T, m *pgshard.Member) {
 var archiving = map[string]map[string]string{"no archive": nil, "archive": {"archive_mode": "on", "archive_command": "true", "wal_keep_size": "128MB"}}
 
 func TestARestartThatRaisesTheTimelineNeedsNoNode(t *testing.T) {
+	t.Parallel()
 	for name, settings := range archiving {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -197,6 +200,7 @@ func TestARestartThatRaisesTheTimelineNeedsNoNode(t *testing.T) {
 }
 
 func TestAFormerPrimaryThatHasFollowedAnotherDoesNotAdmitItself(t *testing.T) {
+	t.Parallel()
 	for name, settings := range archiving {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

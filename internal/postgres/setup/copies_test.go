@@ -134,6 +134,7 @@ func TestASubscriptionMovesBucketsAsAMover(t *testing.T) {
 }
 
 func TestAnEarlierFormatIsMigratedUnderLoad(t *testing.T) {
+	t.Parallel()
 	for _, from := range []released.Release{released.Format2, released.Format3} {
 		t.Run(string(from), func(t *testing.T) {
 			t.Parallel()

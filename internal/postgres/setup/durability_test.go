@@ -51,6 +51,7 @@ func TestATakeWaitsForACopyThatWasCommittedAsynchronously(t *testing.T) {
 }
 
 func TestAMoveDoesNotTrustADeclaredQuorum(t *testing.T) {
+	t.Parallel()
 	for name, weaken := range map[string]func(*testing.T, *pgshard.Member, []*pgshard.Member){
 		"no names": func(t *testing.T, primary *pgshard.Member, _ []*pgshard.Member) { setStandbyNames(t, primary, "") },
 		"any name": func(t *testing.T, primary *pgshard.Member, _ []*pgshard.Member) { setStandbyNames(t, primary, "*") },
@@ -130,6 +131,7 @@ func TestATokenCoversACommitThatWasNotFlushed(t *testing.T) {
 }
 
 func TestThereIsNoTokenForACommitThatNoReplicaHas(t *testing.T) {
+	t.Parallel()
 	const waiting = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
 	for name, c := range map[string]struct {
 		setting string
@@ -273,6 +275,7 @@ func TestARoleThatCannotSeeTheStandbysDoesNotMoveBuckets(t *testing.T) {
 }
 
 func TestAMemberThatIsMarkedOutDoesNotVouchForAMove(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		async, outAtSetUp bool
 		setting, want     string

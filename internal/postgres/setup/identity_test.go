@@ -24,6 +24,7 @@ func copyDisk(t *testing.T, from, to *pgshard.Member) {
 }
 
 func TestAReplicaThatIsStartedAsAPrimaryTakesNoWrite(t *testing.T) {
+	t.Parallel()
 	replicas := map[string]func(t *testing.T, shard *shardtest.Shard, a, b *pgshard.Member) *pgshard.Member{
 		"from a base backup, with the same host name and port": func(_ *testing.T, shard *shardtest.Shard, _, b *pgshard.Member) *pgshard.Member {
 			shard.Exec("CREATE OR REPLACE FUNCTION freshet.place_id() RETURNS bigint LANGUAGE sql RETURN 7")

@@ -92,6 +92,7 @@ func TestRemovalFailsNoWrite(t *testing.T) {
 }
 
 func TestADumpWithoutGrantsTakesAnApplicationsWritesOrNamesTheGrant(t *testing.T) {
+	t.Parallel()
 	const asApp, grant = "SET ROLE app; ", "GRANT USAGE ON SCHEMA freshet TO PUBLIC"
 	for name, c := range map[string]struct {
 		shards int

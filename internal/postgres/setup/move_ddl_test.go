@@ -57,6 +57,7 @@ func TestATakeThatWaitsForARewriteSeesARowThatShouldBeGone(t *testing.T) {
 }
 
 func TestAMoveFailsWhileATableCannotBeRead(t *testing.T) {
+	t.Parallel()
 	for name, migration := range map[string]struct{ begin, end string }{
 		"between two keys": {"ALTER TABLE trips DROP CONSTRAINT trips_pkey", "ALTER TABLE trips ADD PRIMARY KEY (id)"},
 		"renamed away":     {"ALTER TABLE trips RENAME TO aside", "ALTER TABLE aside RENAME TO trips"},

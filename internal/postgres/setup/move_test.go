@@ -141,6 +141,7 @@ func TestNoReceiptIsGivenOutWhileAFailoverCouldUndoTheRelease(t *testing.T) {
 }
 
 func TestAMoveWaitsForAReplicaThatIsDownUntilItIsCountedOut(t *testing.T) {
+	t.Parallel()
 	for _, step := range []string{"release('{1}')", "take('{1}', freshet.receipt('{1}', 1, 0))"} {
 		t.Run(step[:4], func(t *testing.T) {
 			t.Parallel()
@@ -158,6 +159,7 @@ func TestAMoveWaitsForAReplicaThatIsDownUntilItIsCountedOut(t *testing.T) {
 
 // Whatever the settings are at the call, a subscriber or an emptied list can end the commit's wait in a standby's place.
 func TestAReleaseDoesNotCountOnItsOwnCommitReachingAReplica(t *testing.T) {
+	t.Parallel()
 	for name, replicas := range map[string]int{"the only one is synchronous": 1, "a quorum": 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -45,6 +45,7 @@ func TestAShardThatIsRebuiltFromItsSchemaKeepsItsMoves(t *testing.T) {
 }
 
 func TestNoBucketMovesWhileTwoNamesPutATablesRowsInDifferentOnes(t *testing.T) {
+	t.Parallel()
 	for name, second := range map[string]config.Table{
 		"by routing": {RouteBy: "id", Routing: config.TableRouting{By: keyspace.Hash, Function: "murmur3"}},
 		"by column":  {RouteBy: "leg"},
