@@ -218,6 +218,7 @@ func TestNodesAgreeOnAGuardAfterOneOfThemHeardItLate(t *testing.T) {
 }
 
 func TestAStarvedNodeShedsAndStillFillsAtTheLimit(t *testing.T) {
+	t.Parallel()
 	play(t, func(*virtual.Loop) Setup {
 		return Setup{Shards: []pgmodel.Kind{pgmodel.Quorum}, Nodes: 3, Registered: true, Buckets: 4, Keys: 2000, OriginLimit: 100,
 			StoreBytes: 8 << 20, Clients: 4, Think: 20 * ms, Writes: 0.3}

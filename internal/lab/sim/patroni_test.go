@@ -100,6 +100,7 @@ func (w *World) crashUneven(d time.Duration) {
 }
 
 func TestUnchangedKeysStayHitsWhenTheOtherReplicaHasTheLastCommit(t *testing.T) {
+	t.Parallel()
 	const seeds = 20
 	var hits int
 	for seed := range uint64(seeds) {
