@@ -31,10 +31,10 @@ postgres: binary
 
 CORES := $(shell nproc 2>/dev/null || echo 2)
 # Many tests have servers of their own. These limits leave some cores idle, since a stalled server fails its test.
-PACKAGES_AT_ONCE ?= $(shell echo $$(($(CORES) < 10 ? 2 : $(CORES) / 5)))
+PACKAGES_AT_ONCE ?= $(shell echo $$(($(CORES) < 9 ? 2 : $(CORES) / 3)))
 TESTS_AT_ONCE ?= $(shell echo $$(($(CORES) < 6 ? 2 : $(CORES) / $(if $(RACE),4,3))))
 # An end-to-end test runs up to a dozen processes, which under the race detector use about one core.
-CLUSTERS_AT_ONCE ?= $(shell echo $$(($(CORES) < 4 ? 2 : $(CORES) * $(if $(RACE),2,3) / 4)))
+CLUSTERS_AT_ONCE ?= $(shell echo $$(($(CORES) < 4 ? 2 : $(CORES) * $(if $(RACE),5,6) / 8)))
 JOBS_AT_ONCE ?= $(shell echo $$(($(CORES) < 16 ? 1 : $(CORES) / 4)))
 
 # Both run every target that they are given, and fail if any does. Side by side, a command's output is printed when it ends.
@@ -80,9 +80,11 @@ test-servers: postgres
 	+@$(call in-turn,test-packages test-e2e)
 
 # The slowest packages come first.
+SLOWEST = $(addprefix ./,internal/postgres/setup internal/cluster internal/client/dispatch internal/cache test/goclient internal/cache/fresh \
+	internal/client/web internal/keeper internal/postgres/probe internal/edge internal/postgres/fill internal/lab/sandbox rollout)
 test-packages: postgres
 	$(GO_TEST) -p $(PACKAGES_AT_ONCE) -parallel $(TESTS_AT_ONCE) -skip '$(TIMED)' $(TESTFLAGS) \
-		$$($(GO) list ./internal/cluster ./internal/postgres/setup ./internal/postgres/stream ./rollout ./... | grep -Ev '/(lab/sim|lab/bench|test/e2e)$$')
+		$$($(GO) list $(SLOWEST) ./... | grep -Ev '/(lab/sim|lab/bench|test/e2e)$$')
 	$(GO) test -C test/audit $(TESTFLAGS) ./...
 
 test-e2e: postgres
@@ -95,10 +97,12 @@ test-simulator:
 test-simulator-race:
 	$(SIMULATE) -race $(filter-out -race,$(TESTFLAGS)) ./internal/lab/sim
 
-# Shows that the simulator catches the absence of each rule.
+# Shows that the tests catch the absence of each rule. It runs every test that only the tag freshet_flaws compiles.
+FLAW_FILES = $(shell grep -rl --include='*_test.go' '^//go:build.*freshet_flaws' internal)
+FLAW_TESTS = $(shell sed -n 's/^func \(Test[[:alnum:]_]*\).*/\1/p' $(FLAW_FILES) | paste -sd'|' -)
 test-flaws:
-	$(SIMULATE) -tags freshet_flaws -run 'Without|Flaw' ./internal/lab/sim
-	$(GO) test -tags freshet_flaws -run Flaw ./internal/postgres/probe
+	$(SIMULATE) -tags freshet_flaws -run '^($(FLAW_TESTS))$$' ./internal/lab/sim
+	$(GO) test -tags freshet_flaws -run '^($(FLAW_TESTS))$$' $(filter-out ./internal/lab/sim/,$(sort $(addprefix ./,$(dir $(FLAW_FILES)))))
 
 test-surroundings: postgres
 	+@$(call side-by-side,test-clients $(CLIENT_CHECKS) test-releases test-chart $(if $(RACE),test-simulator-race))
