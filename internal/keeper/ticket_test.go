@@ -54,6 +54,22 @@ func (s *script) answer(members ...int) {
 	s.Step(s.now)
 }
 
+// A replica's snapshot lists no running transaction, so it would call an open ticket ended.
+func TestNoReplicasSnapshotReachesANode(t *testing.T) {
+	s, open := ticketed(t), &token.Part{ID: 1<<32 + 4}
+	for _, replica := range []int{b, c} {
+		s.samples[replica].Snapshot, s.samples[replica].FlushedAfter = origin.Snapshot{Oldest: 1<<32 - 1, Next: 6}, 108
+		s.samples[replica].Tickets = s.samples[a].Tickets
+	}
+	for _, primarySilent := range []bool{false, true} {
+		s.silent[a] = primarySilent
+		s.pass(300 * time.Millisecond)
+		if got := s.ask(protocol.Poll{}).Snapshot; got == nil || got.Ended(open) {
+			t.Errorf("the primary is silent: %t, and the snapshot is %+v", primarySilent, got)
+		}
+	}
+}
+
 func TestAReportSaysWhatItsKeeperKnowsOfTickets(t *testing.T) {
 	unheard := newScript(config.AcksQuorum, "a", "b", "c")
 	if got := unheard.ask(protocol.Poll{}).Tickets; got != protocol.TicketsUnheard {

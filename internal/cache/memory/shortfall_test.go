@@ -39,13 +39,23 @@ func need(s *Memory, slots keyspace.Slot) float64 {
 }
 
 func TestNeedFollowsTheRowsAndNotTheRateOfReads(t *testing.T) {
-	for _, keys := range []int{rowsInAMiB / 2, rowsInAMiB * 5 / 4, rowsInAMiB * 3 / 2} {
+	for _, keys := range []int{rowsInAMiB / 2, rowsInAMiB * 5 / 4, rowsInAMiB * 3 / 2, rowsInAMiB * 2} {
 		for _, readsOfEach := range []int{5, 15} {
 			// A row takes about 450 bytes, and the store is sure to keep three quarters of its limit.
 			got, want := need(readEvenly(keys, readsOfEach*keys), keyspace.Slots), float64(keys)*450/(0.75*(1<<20))
 			if got < 0.85*want || got > 1.15*want {
 				t.Errorf("%d keys, each read %d times a minute, need %.2f of the memory, not %.2f", keys, readsOfEach, want, got)
 			}
+		}
+	}
+}
+
+// The sample of evicted keys stands for at least as much as the store is sure to keep. Package room falls again if that was too little.
+func TestANeedBeyondTheSampleShowsAsOverTwiceTheMemory(t *testing.T) {
+	for _, readsOfEach := range []int{5, 15} {
+		const keys = 4 * rowsInAMiB
+		if got := need(readEvenly(keys, readsOfEach*keys), keyspace.Slots); got < 2 {
+			t.Errorf("rows for four times the memory, each read %d times a minute, need %.2f of it", readsOfEach, got)
 		}
 	}
 }
@@ -62,6 +72,9 @@ func TestOnlyRowsThatAreMissedAfterTheirEvictionAreReturns(t *testing.T) {
 }
 
 func TestSlotsThatWereGivenUpNeedNoMemory(t *testing.T) {
+	if got := need(readEvenly(2*rowsInAMiB, 10*rowsInAMiB), keyspace.Slots/3); got > 1 {
+		t.Errorf("a third of the slots need %.2f of the memory, though their rows would fill two thirds of it", got)
+	}
 	if got := need(readEvenly(rowsInAMiB*3/2, 10*rowsInAMiB), keyspace.Slots/3); got > 0.8 {
 		t.Errorf("a third of the slots need %.2f of the memory, though their rows would fill half of it", got)
 	}

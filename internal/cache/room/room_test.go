@@ -3,6 +3,7 @@ package room
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,9 +13,13 @@ import (
 	"github.com/freshet/freshet/internal/model/placement"
 )
 
-// node is one of four, with room for about 2,100 rows.
+// rowsThatFit is about how many rows a node has room for.
+const rowsThatFit = 2100
+
+// node is one of a cluster's nodes.
 type node struct {
 	Gauge
+	nodes  uint16
 	now    clock.Instant
 	random *rand.Rand
 	keys   []string
@@ -23,8 +28,8 @@ type node struct {
 	counts Counts
 }
 
-func newNode(keys int, copies placement.Copies) *node {
-	n := &node{Gauge: Gauge{Self: "n0", Memory: memory.NewSeeded(1<<20, 1)}, random: rand.New(rand.NewPCG(1, 1))}
+func newNode(nodes uint16, keys int, copies placement.Copies) *node {
+	n := &node{Gauge: Gauge{Self: "n0", Memory: memory.NewSeeded(1<<20, 1)}, nodes: nodes, random: rand.New(rand.NewPCG(1, 1))}
 	for i := range keys {
 		n.keys = append(n.keys, fmt.Sprint("t:", i))
 	}
@@ -35,7 +40,7 @@ func newNode(keys int, copies placement.Copies) *node {
 // place changes the copies, and removes the rows of other nodes' slots.
 func (n *node) place(copies placement.Copies) {
 	var nodes []placement.Node
-	for seat := range uint16(4) {
+	for seat := range n.nodes {
 		nodes = append(nodes, placement.Node{ID: placement.NodeID(fmt.Sprint("n", seat)), State: placement.Active, Seat: seat})
 	}
 	n.placed, n.held = placement.Steady(copies).Place(nodes), nil
@@ -79,7 +84,7 @@ func (n *node) review() placement.Advice {
 }
 
 func TestRowsThatWereEvictedUnderMoreCopiesAreNoReasonToFallAgain(t *testing.T) {
-	n := newNode(3800, placement.All)
+	n := newNode(4, 3800, placement.All)
 	n.counts.Unserved += n.read(20_000)
 	if advice := n.review(); advice.Fewer != placement.Pair {
 		t.Fatalf("with all copies it advises %+v", advice)
@@ -102,13 +107,48 @@ func TestTheSecondCopyGoesOnlyIfTheOriginPaysForIt(t *testing.T) {
 		"it gives them all":                    {100, 0, 0},
 		"the estimate is a quarter too high":   {80, 0, 0},
 	} {
-		n := newNode(6000, placement.Pair)
+		n := newNode(4, 6000, placement.Pair)
 		n.read(20_000)
 		n.review()
 		misses := n.read(20_000)
 		n.counts.Copied, n.counts.Unserved = misses*c.copiedPercent/100, misses*c.unservedPercent/100
 		if advice := n.review(); !advice.Short || advice.Fewer != c.fewer {
 			t.Errorf("%s: it advises %+v", name, advice)
+		}
+	}
+}
+
+// settle reads each held key so often a minute, for three minutes, and returns the advice.
+func (n *node) settle(readsOfEach int) placement.Advice {
+	const decaysAMinute = int(time.Minute / memory.DecayInterval)
+	for range 3 * decaysAMinute {
+		n.counts.Unserved += n.read(readsOfEach * len(n.held) / decaysAMinute)
+		n.Memory.Decay()
+		n.now = n.now.Add(memory.DecayInterval)
+	}
+	return n.review()
+}
+
+func TestTheCopiesThatFitFollowTheRowsAndNotTheRateOfReads(t *testing.T) {
+	for _, c := range []struct {
+		keys  int
+		falls []placement.Copies
+	}{
+		{rowsThatFit * 3 / 4, nil}, {rowsThatFit * 3 / 2, []placement.Copies{12}}, {rowsThatFit * 2, []placement.Copies{8}},
+		// The sample of evicted keys shows a need of about twice the memory at most.
+		{rowsThatFit * 4, []placement.Copies{8, 4}},
+	} {
+		for _, readsOfEach := range []int{5, 15} {
+			n := newNode(24, c.keys, placement.All)
+			var falls []placement.Copies
+			for advice := n.settle(readsOfEach); advice.Fewer != 0; advice = n.settle(readsOfEach) {
+				falls = append(falls, advice.Fewer)
+				n.place(advice.Fewer)
+			}
+			n.settle(15)
+			if misses := n.read(5000); !slices.Equal(falls, c.falls) || misses > 0 {
+				t.Errorf("with %d keys, each read %d times a minute, the copies fell to %v, and %d reads then missed", c.keys, readsOfEach, falls, misses)
+			}
 		}
 	}
 }

@@ -31,10 +31,19 @@ func (f *feeding) Send(_ placement.NodeID, m protocol.Message) {
 
 func (f *feeding) LookBack(int, origin.Lookback, wal.History, wal.LSN) {}
 
+// silentMember never answers the probe that it is sent.
+type silentMember struct{ prober.Effects }
+
+func (silentMember) Probe(int, origin.Question)                  {}
+func (silentMember) Haste(int) prober.Haste                      { return prober.Urgent }
+func (silentMember) Question(clock.Instant, int) origin.Question { return origin.Question{} }
+func (silentMember) Record() bool                                { return false }
+func (silentMember) Spare(clock.Instant) bool                    { return false }
+
 func newFeeding() *feeding {
 	f, spec := &feeding{now: clock.Instant(time.Hour)}, config.Shard{Members: []config.Member{{Name: "m"}}}
 	alarm, ledger, nodes := new(clock.Alarm), proof.NewLedger(spec), NewNodes(0, f)
-	probes := prober.New(f.now, prober.Config{Spec: spec}, nil, alarm, ledger)
+	probes := prober.New(f.now, prober.Config{Spec: spec}, silentMember{}, alarm, ledger)
 	reader := stream.New(f.now, stream.Config{Spec: spec}, nil, alarm, ledger, probes, nodes, new(stream.Memory))
 	f.Feed = New(alarm, ledger, probes, reader, nodes)
 	*f.log = stream.Log{Base: 100, Head: 100, Checked: 100}
@@ -124,18 +133,23 @@ func TestFullCopiesShareAPieceOnlyIfTheyAreAtOnePlace(t *testing.T) {
 }
 
 func TestACommitWhoseProbeIsLateDoesNotWaitForTheNextTick(t *testing.T) {
-	f := newFeeding()
-	f.poll("a", 100, 0)
-	f.now = f.now.Add(Tick / 4)
-	f.commit(1, 10)
-	f.now = f.now.Add(Tick / 2)
-	f.commit(1, 10)
-	f.log.Append(f.now, []origin.Commit{{End: 103, Changes: []origin.Change{{Key: "t:1"}}}}, 103)
-	f.ledger.Member(0).Replayed = 103 // The probe of another member is late.
-	f.now = f.now.Next(Tick).Add(feedAfterTick + feedPatience)
-	f.report(f.now)
-	f.log.Checked = 103
-	if f.report(f.now.Add(time.Millisecond)); len(f.sent) != 3 {
-		t.Errorf("%d pieces were sent", len(f.sent))
+	for name, makeLate := range map[string]func(*feeding){
+		"the source's probe":     func(f *feeding) { f.prober.Step(f.now, silentMember{}) },
+		"another member's probe": func(f *feeding) { f.ledger.Member(0).Replayed = 103 },
+	} {
+		f := newFeeding()
+		f.poll("a", 100, 0)
+		f.now = f.now.Add(Tick / 4)
+		f.commit(1, 10)
+		f.now = f.now.Add(Tick / 2)
+		f.commit(1, 10)
+		f.log.Append(f.now, []origin.Commit{{End: 103, Changes: []origin.Change{{Key: "t:1"}}}}, 103)
+		makeLate(f)
+		f.now = f.now.Next(Tick).Add(feedAfterTick + feedPatience)
+		f.report(f.now)
+		f.log.Checked = 103
+		if f.report(f.now.Add(time.Millisecond)); len(f.sent) != 3 {
+			t.Errorf("%s is late, and %d pieces were sent", name, len(f.sent))
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package prober
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -68,5 +69,36 @@ func TestShardsThatShareAnAddressAskForTheSameDialsUnlessAReadWaits(t *testing.T
 		if pr.redial(now, d); d.since != now {
 			t.Errorf("a read gets a dial from %v before it", now.Sub(d.since))
 		}
+	}
+}
+
+// A slow dial has the node's spare WAL sender, so the next ones need ordinary connections, which may be used up.
+func TestDialsThatFailBesideASlowOneCountForNothingOnceThatWorks(t *testing.T) {
+	const start = clock.Instant(time.Hour)
+	spec := config.Shard{Members: []config.Member{{Name: "a", URL: "postgres://a/app"}}}
+	ledger, d := proof.NewLedger(spec), &dialer{}
+	pr := New(start, Config{Spec: spec}, d, new(clock.Alarm), ledger)
+	ledger.Observe(0, start, start, origin.Sample{
+		History: wal.History{System: 7, Timeline: 1}, Primary: true, Booted: 1, Catalog: &origin.Catalog{}, Ownership: &origin.Ownership{},
+	})
+	slow := start.Add(loneRedial)
+	pr.redial(slow, d)
+	now, holdsUntil := slow, ledger.AddressHoldsUntil()
+	for range passingFailures + 1 {
+		now = now.Add(loneRedial)
+		pr.redial(now, d)
+		pr.Redialed(now, 0, d.since, 0, errors.New("too many clients"))
+	}
+	if ledger.AddressHoldsUntil() != holdsUntil {
+		t.Error("a failed dial has changed how long the address holds")
+	}
+	pr.Redialed(now, 0, slow, 1, nil)
+	if problem := pr.DialProblem(0); problem != "" || ledger.AddressHoldsUntil() <= slow {
+		t.Errorf("the address holds until %v after the slow dial, and the problem is %q", ledger.AddressHoldsUntil().Sub(slow), problem)
+	}
+	dials := d.dials
+	pr.WantDial(now + 1)
+	if pr.redial(now+1, d); d.dials == dials {
+		t.Error("a read must wait for the next regular dial")
 	}
 }

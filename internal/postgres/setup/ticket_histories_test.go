@@ -208,7 +208,9 @@ func TestOnlyAPrimarysSnapshotListsAnOpenTransaction(t *testing.T) {
 		snapshot := pgtest.Value[ticket.Snapshot](t, m, `SELECT json_build_object('Xmin', pg_snapshot_xmin(s)::text::bigint, 'Xmax', pg_snapshot_xmax(s)::text::bigint,
 			'Running', ARRAY(SELECT pg_snapshot_xip(s)::text::bigint),
 			'Through', (CASE WHEN pg_is_in_recovery() THEN pg_last_wal_receive_lsn() ELSE pg_current_wal_flush_lsn() END - '0/0')::bigint) FROM pg_current_snapshot() s`)
-		if !snapshot.Ended(&ended.Part) || snapshot.Ended(&open.Part) == (m == s.Primary()) {
+		// A replica's snapshot calls the open transaction ended, which is why keepers pass on only the primary's.
+		primary, lists := m == s.Primary(), len(snapshot.Running) > 0
+		if !snapshot.Ended(&ended.Part) || snapshot.Ended(&open.Part) == primary || lists != primary {
 			t.Errorf("%d has ended and %d has not, and %s has %+v", ended.ID, open.ID, m.Name, snapshot)
 		}
 	}
