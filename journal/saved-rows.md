@@ -109,6 +109,9 @@ Saving 2 GB every 30 s writes 5.8 TB a day. The losses below are from a model of
 
 Keepers alone also fail where it matters most. With two copies on 32 nodes a keeper holds a sixteenth of its shard, since slots cut across shards. Larger fleets change each row less often, so they lose less by a long period.
 
+Since then [a load of 2 GB was timed](full-restart.md#the-rows-at-the-real-size) at 1.5 s, against those 10 s of copying and a target of 1. That leaves no doubt, so saving by keepers alone was not built.
+Keepers could also save their own shards more often, besides. By the model, that would spare 3.7 s of each shard's origin limit after a crash of all nodes, for 3.3 s of copying.
+
 ## Figures
 All are from a crowded machine of 32 cores. No answer was wrong.
 
@@ -122,13 +125,21 @@ All are from a crowded machine of 32 cores. No answer was wrong.
 `workloads/tramline-restart.yaml` met its limits at scale 0.1. An earlier run at 0.25, in which the generator fell behind, refused 37.5% around the crash against a limit of 37%, and one read in calm time.
 
 **Loading** 3 million rows, or 1.9 GB, from the page cache took 2.5 s on four loaders, and 8.7 s of CPU. Inserting took 5.3 s of that, decrypting 0.8 and reading 0.4, so the rules and decoding add a third. Catching up took 0.4 s more.
-At that rate 12 GB need 55 s of CPU, or 18 s on three cores, if the disk gives 700 MB/s. That size was not run. A stop saved the 1.9 GB in 4 to 5.5 s, on one core.
+A stop saved the 1.9 GB in 4 to 5.5 s, on one core. Both [are quicker now](full-restart.md), and [12 GB have been run](larger-fleet.md).
 
 **Seats.** With two copies on eight nodes, 26% of the saved rows were of slots that their node no longer held, since seats went by the order of return. With the seat saved too, none was.
 Slots also follow a node's name, so a pod with a new name finds only part of its rows, unless it holds all slots.
 
 **A zone that returns after 20 s** had files 36 s old, and copied 38% of its entries, which misses the target of 25%. It loaded 16,500 and copied 10,000 of 26,600, so nothing came twice:
-a quarter of the saved rows had changed, and the rest were new. Only a shorter period would help, and the disk's wear rules that out.
+a quarter of the saved rows had changed, and the rest were new. A later one had files 31 s old, and copied 29 and 30%. **The target is still missed.** By Tramline's rates, these shares of a shard's 58,000 entries change or are new:
+
+| Seconds from the save to the return | 20 | 31 | 37 | 105 |
+| --- | --- | --- | --- | --- |
+| Share, % | 23 | 33 | 37 | 68 |
+| That is | A save at the moment of the loss | The later run | The first | The mean for 2 GB |
+
+So a node copies only what has changed, and the target needs a file that is under 2 s old when the zone is lost. To log each change would write 28 MB/s, or 2.4 TB a day.
+To save only what has changed, every 30 s, would write as much as today, and bring 68% down to about 37. Each such file would need a place and a catch-up of its own, and that was not built.
 
 **A save's effect on the p99** was lost in the machine's noise, until a patched node saved only in the first half of each second, and the halves were compared. It held 1.9 GB on four cores, under 35,000 reads and 2,000 writes a second, with a p99 of 0.5 to 1.2 ms.
 
@@ -144,6 +155,18 @@ a quarter of the saved rows had changed, and the rest were new. Only a shorter p
 | **The same, with one sync at the end** | **-2%**, in the only run |
 
 The guess had been Go's scheduler, or the partitions' locks. It is the flush. Single runs differ by more than the target of 10%, so the last row is no proof that it is met. The slower rate makes a file of 2 GB 20 s older.
+
+The tenfold rig's stage `saving` now repeats that comparison. The save runs in one slice of 200 ms in three, for 30 s, on a node of 8 cores with 2 GB, 40,000 changes and 100,000 reads a second.
+
+| Hits, in two runs each: while it saves; the two other slices | p90, µs | p99, µs |
+| --- | --- | --- |
+| Paced by the bytes written (e7750d0a) | 409; 297, 305 | 11,839; 2,255, 2,239 |
+| | 140; 120, 127 | 2,207; 1,919, 2,255 |
+| **Paced by the bytes scanned, in steps a quarter as long, with the shards' blocks staggered** (c2cfa97e) | 357; 377, 359 | 1,871; 1,959, 2,191 |
+| | 259; 319, 297 | 2,287; 3,087, 2,495 |
+
+All shards' blocks used to fill together, so a save began by scanning 8 MB with no pause, and then wrote them at once. The three changes were not timed apart.
+The save takes 0.17 cores, and now shows no effect. But the machine was crowded, and the two idle slices differ by up to a fifth, so a rise of 10% on an idle one is not ruled out. The stage does not reach the save's last sync.
 
 ## Which files are used
 

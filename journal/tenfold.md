@@ -101,7 +101,7 @@ It also went by lateness alone, and would have cost entries while a node waited 
 ## The larger fleet
 
 One node of 32 with two copies, 128 shards and 200,000 changes a second held 13.5 million of 300 million rows in 9.5 GB. 5,000 clients connected in 0.3 s.
-It took 0.41 cores for the changes, and 1.94 with 311,000 reads a second and 100,000 misses on all nodes. Its oldest horizon was 0.3 s, and no answer was wrong. The two client threads sent 28 ms late at p99, so that run says nothing of latency.
+It took 0.41 cores for the changes, and 1.94 with 311,000 reads a second and 100,000 misses on all nodes. Its oldest horizon was 0.3 s, and no answer was wrong. The two client threads sent 28 ms late at p99, so that run says nothing of latency. [Later runs](larger-fleet.md) add TLS and a restart.
 
 ## What is left
 
