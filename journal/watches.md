@@ -3,7 +3,7 @@
 Most of a ride platform's reads are polls. A team that wants pushes in their place runs a second consumer of the log, and then cannot tell a quiet row from a dead stream.
 So the aim was a push with the cache's own promise: within 2 s of a write, a watcher has it or has been told that it is not current.
 
-The figures are from 32 shared cores at a load average of 50 to 150, with the run confined to 16 of them and given priority. Trust the counts and the pairs over single times.
+The figures are from 32 shared cores at a load average of 50 to 200, with the run confined to 16 of them and given priority. Trust the counts and the pairs over single times.
 
 ## A repeated read under a lease
 
@@ -66,8 +66,10 @@ One watch does that for all of its node's shards, which is unmeasured on a store
 | The same, with fewer timers in the bench | 0.50 | 18.2, 721 ms | 4.1 s | 1 |
 | A crowd is woken by degrees | 0.49 | 19.2, 106 ms | 2.1 s | 0 |
 | A tick of 10 ms | 0.53 | 10.6, 49 ms | 1.2 s | 1 |
+| With the door, at a load average of 200 | 0.50 | 12.1, 218 ms | 2.5 s | 0 |
 
-The aims were half a core, 15 and 50 ms, and 3 s. The cores include the feed and the keepers, which take about 0.2. The death raised origin reads in no run by more than 0.25% of the reads.
+The aims were half a core, 15 and 50 ms, and 3 s. No run here met them all with no violation. The p99 includes the death. In the last run 511,000 watchers lapsed, so some
+leases of the surviving nodes still ended too. The cores include the feed and the keepers, which take about 0.2. The death raised origin reads in no run by more than 0.25% of the reads.
 `workloads/faults/watches.yaml` passed with two copies.
 
 A round takes 0.5 µs a watch here, half of it waiting for the row's bytes. Comparing an entry's positions would spare that, but needs a proof that no row ever changes in place.
