@@ -25,7 +25,11 @@ func TestBehindAStandingQueueEveryReadIsShedAtOnce(t *testing.T) {
 	if c.window.inFlight != firstWindow || c.window.held != 3*firstWindow {
 		t.Fatalf("a burst left %+v", c.window)
 	}
-	d.now, c.window.delay, c.window.lateUntil = 2*standing, standing, lateMemory
+	// A reply that has taken a quarter of the timeout is late.
+	d.now = 2 * standing
+	c.window.replied(standing)
+	c.window.adapt(d.now, 4*standing)
+	d.release(c, &d.failed)
 	ask("t:same", "t:same")
 	if failed := d.failed.list; len(failed) != 2 || !errors.Is(failed[1].err, ErrOverloaded) {
 		t.Errorf("%d of two reads were shed", len(failed))

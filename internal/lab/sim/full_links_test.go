@@ -97,17 +97,28 @@ func playTramline(t *testing.T, story func(*World)) {
 	}
 }
 
-func TestAColdTierWarmsUpOnLinksWithLittleToSpare(t *testing.T) {
-	t.Parallel()
+// warmsUp plays a cold start on links that are limited as by limitLinks, and allows so many origin reads for each key.
+// Those include the monitors', and the refills after changes that the stream carries only in part.
+func warmsUp(t *testing.T, needs, readsOfAKey float64) {
 	playTramline(t, func(w *World) {
-		w.limitLinks(1.2)
+		w.limitLinks(needs)
 		cold, warm := w.serveTramline(22*second), w.serveTramline(2*second)
 		t.Logf("cold %+v, then %+v: %.3f", cold, warm, warm.absorbed())
-		// The origin is also read for the monitors, and for changes that the stream carries only in part.
-		if warm.absorbed() < 0.95 || cold.stale > 0 || cold.originReads > len(w.store.Keys)*9/8 {
+		if warm.absorbed() < 0.95 || cold.stale > 0 || float64(cold.originReads) > readsOfAKey*float64(len(w.store.Keys)) {
 			t.Errorf("the cold start served %+v, and %.3f was absorbed after it", cold, warm.absorbed())
 		}
 	})
+}
+
+func TestAColdTierReadsEachKeyOnceOnLinksWithRoom(t *testing.T) {
+	t.Parallel()
+	warmsUp(t, 2, 1)
+}
+
+// A tenth of the keys are read again, since a full link drops their result, or a home gets it after it has been asked for a copy.
+func TestAColdTierWarmsUpOnLinksWithLittleToSpare(t *testing.T) {
+	t.Parallel()
+	warmsUp(t, 1.2, 1.125)
 }
 
 func TestATierRecoversOnceItsLinksHaveRoomAgain(t *testing.T) {
