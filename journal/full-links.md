@@ -66,5 +66,5 @@ With no limit the simulator absorbs 95% after 13 s at 20 nodes, and after 14 s a
 - When hits alone overfill a link, the feed suffers too: at 0.8 times the need, shards were stale 31% of the time. Six seconds after the links had room again, none was, and 0.2% was refused.
 - While its link is congested, a second home lacks the new rows. If the first home then dies, they are read from the origin again.
 - A tier on full links absorbs long before it hits: at 94% absorbed, a quarter of the reads still waited, most of them for a copy.
-- A second feed may be asked for before the polls show the congestion. That is the one seed of 48.
+- A second feed may be asked for before the polls show the congestion. The one seed of 48 failed because [the node then took its source for silent](bugs/silent-in-a-queue.md).
 - With under five copies, fills still go to every holder until its polls take 0.8 s.

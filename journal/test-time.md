@@ -54,3 +54,17 @@ Three end-to-end tests had failed from such stalls in one run. With the script, 
 | A trigger that only a stalled machine can spoil | `Provoke` tries it up to five times, and the bug must show. Eleven such tests showed it at the first try, in six runs each. |
 | A trigger that often missed | It was made to hit: [Predis](bugs/N704.md), [the idle client](bugs/J210.md), and the [collapse of writes](bugs/write-collapse.md), whose statements now outlast what most waiters have left. |
 | A bug that few seeds show | `Rare` counts the seeds that show it, and fails over a limit. It does not notice a fix. |
+
+## A second look
+Under the race detector `make test` took 845 s on 32 idle cores: 310 s for the packages, and then 530 s for the end-to-end tests. The simulator ended before those.
+
+Go runs a test that lacks `t.Parallel` by itself, even if its cases are parallel. Forty such tests held their packages to two or three cases at a time. Each row is one run on a crowded machine.
+
+| Package | Before, without the race detector | After, with it |
+|---|---|---|
+| `cluster` | 215 s, 8 at once. Its tests' times add up to 866 s. | 59 s, 24 at once. By its sum, 8 at once take 120 s. |
+| `postgres/setup` | 194 s, 6 at once | 117 s, 8 at once |
+
+Ten packages now run at once, not six, and the slowest come first. Under the race detector 20 clusters run at once, not 16. A machine of two cores already runs as many tests for each core.
+
+`make test-flaws` chose its tests by words in their names, and so had never run three of them. It now runs every test in the files that have its tag.

@@ -833,6 +833,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [K13-gate](K13-gate.md): A locked table still cost another table its misses
 - [large-default](large-default.md): An added column's default went whole into every node's catalog
 - [long-rounds](long-rounds.md): An overloaded node stopped its probes, and lost its connections again and again
+- [silent-in-a-queue](silent-in-a-queue.md): A node on a narrow link took its keeper for silent, and had its feed sent twice
 - [many-farewells](many-farewells.md): Every node connects to a server that is unlisted while the keepers are silent
 - [many-partitions](many-partitions.md): Thousands of partitions stopped all fills, and burned the database's CPU
 - [N42](N42.md): One connection's forwarded `MGET`s took gigabytes

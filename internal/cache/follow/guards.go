@@ -3,6 +3,7 @@ package follow
 import (
 	"cmp"
 	"hash/crc32"
+	"math"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
@@ -77,7 +78,7 @@ func (ks *Keepers) checkPulses(now clock.Instant, waiting bool) {
 		switch p := &k.pulse; {
 		case p.silent:
 		case p.polled != 0:
-			p.silent = now.Sub(p.polled) > silentAfter+3*p.roundTrip
+			p.silent = now.Sub(p.polled) > silentAfter+3*p.roundTrip+ks.ownQueueing()
 			if p.silent {
 				ks.chooseKeepers(now)
 			}
@@ -197,6 +198,18 @@ func (ks *Keepers) Queueing() (longest time.Duration) {
 		}
 	}
 	return longest
+}
+
+// ownQueueing is what all keepers' answers have in common, and so is spent on this node's link. It is no sign that a keeper has stopped:
+//
+//  1. The source's answer waits behind a large piece from the other keeper. If the source is taken for silent, the node turns to the other.
+//  2. That one sends again all that the source has on the way, which holds up the next answer for longer.
+func (ks *Keepers) ownQueueing() time.Duration {
+	least := time.Duration(math.MaxInt64)
+	for _, k := range ks.links {
+		least = min(least, k.Queueing())
+	}
+	return least
 }
 
 // RoundTrip is the longest usual one to a keeper that answers.
