@@ -24,6 +24,8 @@ The second column stays far above it.
 
 We did not look for the cause of the old client's slow handlers at the low rate.
 
+[unhurried-hits](unhurried-hits.md) has what came later: gathering on a slow network, and the alarm.
+
 ## One node
 
 Each client ranks the nodes by a hash with a seed of its own, and reads from the first that holds the key. Nothing is agreed between clients, and a node's arrival

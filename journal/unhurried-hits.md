@@ -41,7 +41,7 @@ Three writes can be bunched, so a read that comes half a round trip after the la
 | 2 ms | Before | 11.9, 11.8, 12.2 | 0.84, 0.80, 0.82 | 0.165, 0.164, 0.150 | 2.6, 2.6, 2.6 | 6.3, 5.0, 6.7 |
 | | After | 12.0, 11.7, 12.5 | 0.83, 0.72, 0.79 | 0.169, 0.154, 0.161 | 2.7, 2.6, 2.6 | 6.0, 5.3, 6.9 |
 
-So at 6 ms there are 42% fewer packets, the library takes about half as long and the node a quarter less. **The price is 0.4 ms of the median and 1 ms of the p99, for a busy client.** This rig's network does not get quicker with fewer packets, as the real size's may.
+So at 6 ms there are 42% fewer writes, the library takes about half as long and the node a quarter less. **The price is 0.4 ms of the median and 1 ms of the p99, for a busy client.** This rig's network does not get quicker with fewer packets, as the real size's may.
 At 2 ms no reads gather, and the tenth that the library saves is that of fetching a batch's calls ahead, which is in the same commit. A client that sets `Linger` keeps the old rule.
 
 ## The other changes
@@ -71,3 +71,60 @@ The last four rows give what a profile showed before the change. This machine's 
 | Holding back a lone "pending", so that a miss takes one packet | At the real size a miss takes longer than a client waits for a sign of life. Not built. |
 
 **Wrong guess: one slow function is left.** Of 3.7 µs a read at `forty-apps.yaml`, the kernel's write and read have 1.3, and Go's scheduler 0.5. The rest is in forty functions, none over 0.17, each of which finds its memory cold.
+
+## At the real size
+
+One run of 01ccd6c7, beside two of 811cf404 on other machines. A bare round trip took 10 to 14 ms in the median. Cells are µs for each read in one generator's profile, where a sample goes to its innermost frame that is the library's or the bench's.
+
+| | The library | Its commits | Go's runtime, for both | The bench |
+| --- | --- | --- | --- | --- |
+| Before | 10.5, 10.0 | 2.0, 1.9 | 3.0, 3.0 | 8.1, 7.9 |
+| After | 5.9 | 2.6 | 3.7 | 5.4 |
+| After, with local reads, in a run that refused many | 9.6 | 1.5 | 1.3 | 7.9 |
+
+The bench's own part fell by a third too. It uses the same code for tokens, but the machines must explain some of that. A generator's machine sent 13,000 packets a second, with those of its writers, where an earlier run's sent 27,000.
+Nodes held 10,000 reads a second more than they had fills and copies, and not 22,000.
+
+**The aims of 30 and 20 cores are missed.** Over sockets the library alone still has 12, and 17 with its commits. What stands in the way:
+
+- Its writes and reads take 1.3 µs, and its waits for memory about as much. Fewer writes would cost the median more.
+- The alarm took 1.4 µs with the writes that it made, since some reply is late at most moments. Sweeps on a slow network are now a quarter of a round trip apart (9e13d725): 54 in place of 161, by a made-up clock. That came after this run.
+- A local read waited 2.1 µs for its index and its record. We take that for walks of the page tables, since a node merges its pages slowly and the run was short.
+
+## Forty applications
+
+FORTY
+
+## The tail
+
+These are one run each of tramline.yaml in tmpfs, with 22 s of warm-up and 15 s measured, in turn, with `--cache-mb 512 --breakdown`. Cells are p50; p99, in ms.
+
+| | A hit | A bare round trip | The p99s' ratio |
+| --- | --- | --- | --- |
+| Release 0.5 | 0.18; 0.88 | 0.03; 0.27 | 3.3 |
+| With the changes above | 0.17; 1.10 | 0.03; 0.39 | 2.8 |
+
+**So no gain is shown, and the aim of 0.4 of release 0.5's p99 is missed.** That would be 0.35 ms, which is what the bare round trip takes here. A later run stamped each hit at each stage:
+
+| µs | Until it is sent | Until the node has it | Until the client has the answer | Until its callback | All |
+| --- | --- | --- | --- | --- | --- |
+| p50 | 45 | 37 | 81 | 38 | 236 |
+| p99 | 458 | 373 | 527 | 255 | 1,322 |
+| Of the slowest 1%, those whose longest stage it was | 38% | 26% | 30% | 6% | |
+
+Each of the first three stages wakes a thread, and has about the p99 of a bare round trip, which was 400 in that run. So the tail is the machine's wait for a core, three times over. Only the first wake-up is the library's choice.
+A caller that wrote by itself would spare it, but [splits each burst in two](client-wake-ups.md#no-clock), for 15% more CPU time in the applications and 60% in the nodes.
+
+`make compare-hits` had 0.61 of Valkey's p99 beside the feed, and 0.64 of its p50. **That does not show the aim of 1.5:** the floor's own p99 was 4.2 ms, so all three were the machine's.
+
+## Hits for each core
+
+With a million rows and batches of 32, on a core that others shared, a hit took 0.77 µs against Valkey's 1.52 and the floor's 0.41 (21 turns, at e8dc1e80). With a token that differs from the last it took 1.08 against 1.47 (five turns, before the changes to tokens).
+**The aim of 2.2 is missed with tokens.** This is where those 1.08 went:
+
+| The kernel, with interrupts | Waits for the record, and its copy | The token: parsing; judging and passing on | All else |
+| --- | --- | --- | --- |
+| 0.39 | 0.20 | 0.16; 0.07 | 0.26 |
+
+Half of Valkey's time would leave 0.14 for the last two columns, which have 0.49. Parsing is now 0.02 less, and both trials above gained no more. A token in binary would only move the parsing to the client.
+A memory of recent tokens would suit this rig, which has two, and no application.

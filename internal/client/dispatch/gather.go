@@ -8,7 +8,7 @@ import "time"
 //   - Behind any write, for Options.Linger.
 //   - Behind a train of writes, until one of them is answered. The slower the network is, the more reads then share a packet.
 //
-// A client that reads seldom has no train, so its reads leave at once. journal/client-wake-ups.md has the trials.
+// A client that reads seldom has no train, so its reads leave at once. journal/unhurried-hits.md has the trials.
 const (
 	// trainWrites unanswered writes on one connection are a train. A read then waits for a sixth of a round trip, on average.
 	trainWrites = 3
