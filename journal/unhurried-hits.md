@@ -93,7 +93,20 @@ Nodes held 10,000 reads a second more than they had fills and copies, and not 22
 
 ## Forty applications
 
-FORTY
+These are CPU seconds for 2 million reads of `baseline/forty-apps.yaml`, with `--apps 40 --procs 2 --tick 1ms`, in one round. The library's are the applications' less the 12.3 with no cache.
+
+| | Servers | Library | Reads for each core, over Valkey's | Aim |
+| --- | --- | --- | --- | --- |
+| `valkey-local` | 5.6 | 15.0 | | |
+| 811cf404, over sockets | 5.4 | 8.7 | 1.46 | 2 |
+| 811cf404, with local reads | 1.9 | 4.7 | 3.1 | 6 |
+| The floor over sockets; with local reads (another round) | 3.4; 0.4 | 3.3; 1.5 | 3.1; 11 | |
+
+**Both aims are missed, and the changes above are not measured here.** Three tries of later code had not finished their cold start when the measurement began, because of other changes to the nodes.
+We expect little: replies take 0.2 ms, so no reads gather, and there are no tokens. At half of this size, fetching ahead showed no gain above the noise.
+
+Twice Valkey's rate allows 10.3 s. The floor has 6.7, and a node's feed and probes take about 1.9, as with local reads. That leaves 0.85 µs a read for all of our code at both ends, which has 2.7.
+Six times allows 3.4 s, of which the feed and the floor's reading alone take all. So that aim needs a cheaper feed at 2,500 writes a second. Valkey's client also waits 1 ms to fill its batches, and its p50 is 1.2 ms against our 0.7.
 
 ## The tail
 
