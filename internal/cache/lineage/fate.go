@@ -151,9 +151,9 @@ func (g *Lineage) idleAt(r *run, lsn wal.LSN) bool {
 	return i >= 0 && fork <= min(r.shared, g.runs[i].shared) && g.surelyHas(&g.runs[i], fork) && g.progress.Held >= fork
 }
 
-// surelyHas reports whether no restore and no twin casts doubt on a run's log up to a position.
+// surelyHas reports whether no restore, no note and no twin casts doubt on a run's log up to a position.
 func (g *Lineage) surelyHas(r *run, lsn wal.LSN) bool {
-	return !r.Wrote.Min(r.suspected).Lacks(lsn) && g.twinFork(r.History.Timeline) == wal.Never
+	return !r.Wrote.Min(r.seam(false)).Min(r.suspected).Lacks(lsn) && g.twinFork(r.History.Timeline) == wal.Never
 }
 
 // judgeStranger is Judge for a part that names no run, or one that the node does not know. It is kept only if the database's

@@ -69,8 +69,14 @@ func TestTheFateOfAWritersToken(t *testing.T) {
 		}
 		noQuorum = advances(Progress{Held: 450, Unquorate: wal.Never})
 		idle     = advances(Progress{Held: 900, Idle: protocol.Idle{After: firstRun, Through: 600}})
-		newNode  = func(v *Log) { *v = Log{Quorum: true} }
-		told     = func(v *Log) {
+		lull     = func(v *Log) {
+			v.Lineage.Advance(Progress{Held: 900, Unquorate: wal.Never})
+			v.Lineage.NotePiece(450, 600, 400)
+		}
+		// The notes show that the log is that of a copy from 200, which ran unseen.
+		copied  = noted(origin.Note{Booted: firstRun, Began: 100}, origin.Note{Booted: unseenRun, Began: 200})
+		newNode = func(v *Log) { *v = Log{Quorum: true} }
+		told    = func(v *Log) {
 			old := *v
 			*v = Log{Quorum: true}
 			begins(old.History, protocol.Incarnation{Booted: old.Lineage.runs[len(old.Lineage.runs)-1].Booted, Resumed: 900}, 900)(v)
@@ -118,29 +124,33 @@ func TestTheFateOfAWritersToken(t *testing.T) {
 		"of a restore, and then a failover":       {[]event{far, restore, failOver}, secondRun, 1, 400, Familiar},
 		"of a restore, and a copy of the first log": {[]event{advances(Progress{Held: 9000}), restore,
 			begins(forkAt(9000), protocol.Incarnation{Booted: thirdRun, Member: "b"}, 9000)}, secondRun, 1, 400, Lost},
-		"of a failover that was undone":            {[]event{failOver, undo}, thirdRun, 2, 600, Lost},
-		"of that, to an uncached table":            {[]event{failOver, idle, undo}, thirdRun, 2, 600, Lost},
-		"of a read there, before any change":       {[]event{failOver, idle, undo}, thirdRun, 2, 600, Foreign},
-		"of a read, as others tell it":             {[]event{failOver, idle, undo, told}, thirdRun, 2, 600, Foreign},
-		"of a read, past what the feed had":        {[]event{failOver, idle, undo}, thirdRun, 2, 601, Lost},
-		"of a read, and an earlier restore":        {[]event{failOver, idle, seenLate}, thirdRun, 2, 600, Lost},
-		"of a read, and an earlier fork":           {[]event{failOver, idle, begins(forkAt(480), protocol.Incarnation{Booted: secondRun, Resumed: 480}, 900)}, thirdRun, 2, 600, Lost},
-		"of a primary that is back":                {[]event{noQuorum, failOver, undo}, firstRun, 1, 600, Familiar},
-		"of a primary that is back, and restarted": {[]event{noQuorum, failOver, restart}, firstRun, 1, 600, Familiar},
-		"of a timeline that no member has":         {nil, unseenRun, 2, 600, Lost},
-		"before an upgrade":                        {[]event{upgrade}, firstRun, 1, 400, Foreign},
-		"past a quorum's failover and an upgrade":  {[]event{failOver, upgrade}, firstRun, 1, 600, Foreign},
-		"lost before an upgrade":                   {[]event{noQuorum, failOver, upgrade}, firstRun, 1, 600, Lost},
-		"before a dump into a longer log":          {[]event{advances(Progress{Held: 450, Heritage: 7}), upgrade}, firstRun, 1, 400, Lost},
-		"before a dump":                            {[]event{dump}, firstRun, 1, 400, Lost},
-		"of a database that was swapped out":       {[]event{swap}, firstRun, 1, 450, Lost},
-		"of that, after its last probe":            {[]event{swapLate}, firstRun, 1, 600, Lost},
-		"of that, at a node that is told":          {[]event{swapLate, told}, firstRun, 1, 600, Lost},
-		"of its successor, once that was seen":     {[]event{swapLate, told}, firstRun, 1, 610, Familiar},
-		"of that, by the word of others":           {[]event{swap, told}, firstRun, 1, 450, Lost},
-		"of its successor, by the word of others":  {[]event{swap, told}, firstRun, 1, 800, Familiar},
-		"before a copy from a template":            {[]event{template}, firstRun, 1, 400, Lost},
-		"of the database that was swapped in":      {[]event{swap}, firstRun, 1, 460, Familiar},
+		"of a failover that was undone":                 {[]event{failOver, undo}, thirdRun, 2, 600, Lost},
+		"of that, to an uncached table":                 {[]event{failOver, idle, undo}, thirdRun, 2, 600, Lost},
+		"of a read there, before any change":            {[]event{failOver, idle, undo}, thirdRun, 2, 600, Foreign},
+		"of a read, as others tell it":                  {[]event{failOver, idle, undo, told}, thirdRun, 2, 600, Foreign},
+		"of a read, past what the feed had":             {[]event{failOver, idle, undo}, thirdRun, 2, 601, Lost},
+		"of a read, and an earlier restore":             {[]event{failOver, idle, seenLate}, thirdRun, 2, 600, Lost},
+		"of a read, and an earlier fork":                {[]event{failOver, idle, begins(forkAt(480), protocol.Incarnation{Booted: secondRun, Resumed: 480}, 900)}, thirdRun, 2, 600, Lost},
+		"of a read, and a restore that only notes show": {[]event{failOver, idle, begins(original, protocol.Incarnation{Booted: secondRun, Resumed: 800}, 900), copied}, thirdRun, 2, 600, Lost},
+		"of a read in a lull":                           {[]event{lull, failOver}, firstRun, 1, 600, Foreign},
+		"of a read in a lull, on a copy's log":          {[]event{lull, failOver, copied}, firstRun, 1, 600, Lost},
+		"of a read in a lull, and an earlier restore":   {[]event{failOver, lull, seenLate}, thirdRun, 2, 600, Lost},
+		"of a primary that is back":                     {[]event{noQuorum, failOver, undo}, firstRun, 1, 600, Familiar},
+		"of a primary that is back, and restarted":      {[]event{noQuorum, failOver, restart}, firstRun, 1, 600, Familiar},
+		"of a timeline that no member has":              {nil, unseenRun, 2, 600, Lost},
+		"before an upgrade":                             {[]event{upgrade}, firstRun, 1, 400, Foreign},
+		"past a quorum's failover and an upgrade":       {[]event{failOver, upgrade}, firstRun, 1, 600, Foreign},
+		"lost before an upgrade":                        {[]event{noQuorum, failOver, upgrade}, firstRun, 1, 600, Lost},
+		"before a dump into a longer log":               {[]event{advances(Progress{Held: 450, Heritage: 7}), upgrade}, firstRun, 1, 400, Lost},
+		"before a dump":                                 {[]event{dump}, firstRun, 1, 400, Lost},
+		"of a database that was swapped out":            {[]event{swap}, firstRun, 1, 450, Lost},
+		"of that, after its last probe":                 {[]event{swapLate}, firstRun, 1, 600, Lost},
+		"of that, at a node that is told":               {[]event{swapLate, told}, firstRun, 1, 600, Lost},
+		"of its successor, once that was seen":          {[]event{swapLate, told}, firstRun, 1, 610, Familiar},
+		"of that, by the word of others":                {[]event{swap, told}, firstRun, 1, 450, Lost},
+		"of its successor, by the word of others":       {[]event{swap, told}, firstRun, 1, 800, Familiar},
+		"before a copy from a template":                 {[]event{template}, firstRun, 1, 400, Lost},
+		"of the database that was swapped in":           {[]event{swap}, firstRun, 1, 460, Familiar},
 	} {
 		v := &Log{Quorum: true}
 		start(v)

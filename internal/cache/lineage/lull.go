@@ -24,7 +24,10 @@ func (g *Lineage) EndLull() { g.progress.lull = lull{} }
 //
 //  1. The last commit ends at 100. Transactions that never commit take the log on to 150, and a row is filled there.
 //  2. A replica is promoted at 120. The row's reader has lost nothing.
+//
+// The fork must lie in what the run itself wrote, since its fate says nothing of the log that it began with.
 func (g *Lineage) lullSpans(r *run, lsn wal.LSN) bool {
 	unchanged := (r.lull.from <= r.shared || flaw.On(flaw.AnyLull)) && lsn <= min(r.lull.through, r.Held)
-	return unchanged && g.surelyHas(r, lsn) && g.progress.Held >= r.shared
+	wroteFork := r.Start.Replayed < r.shared
+	return unchanged && wroteFork && g.surelyHas(r, lsn) && g.progress.Held >= r.shared
 }

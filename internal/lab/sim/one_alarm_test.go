@@ -50,9 +50,7 @@ func readPastTheFork(written bool) Scenario {
 		}
 		c.takeTicket(shard, b).open.Abort()
 		w.pass(500 * ms)
-		for _, n := range w.nodes {
-			n.process.store.Update(a.Name, func(old memory.Meta, _ bool) (memory.Meta, []byte, memory.Action) { return old, nil, memory.Remove })
-		}
+		w.evict(a)
 		c.readNow(a)
 		w.pass(500 * ms)
 		w.crashMember(primary, 3*second)
@@ -70,4 +68,48 @@ func TestAReaderOfLogThatChangedNoRowLosesNothingWithIt(t *testing.T) {
 		t.Errorf("%d alarms, and the failures %v", total.Lost, failures)
 	}
 	keepsPromises(t, readPastTheFork(true), 20)
+}
+
+// The promoted member changes no row, so all of its log is a lull. The row that is read there has a write from before the fork.
+var restoredPastALull = ticketHistory("a failover, and a restore to before it", onlyAsync, func(w *World, c *client, a, _, _ *pgmodel.Key) {
+	shard, primary, successor, other := w.firstShard()
+	restore := shard.Snapshot()
+	w.write(a)
+	w.pass(w.Between(20*ms, 300*ms))
+	primary.Pause()
+	shard.Promote(successor, false)
+	shard.Repoint(other)
+	w.pass(w.Between(200*ms, 600*ms))
+	successor.WriteElsewhere()
+	w.pass(100 * ms)
+	w.evict(a)
+	c.readNow(a)
+	w.pass(300 * ms)
+	restored := shard.TakeBack(primary) && restore()
+	if primary.Resume(); !restored {
+		return
+	}
+	for _, m := range shard.Members {
+		m.Start()
+	}
+	for range 50 {
+		shard.Primary.WriteElsewhere()
+	}
+	for range 30 {
+		c.readNow(a)
+	}
+})
+
+func TestALullSparesNoReaderWhoseRowARestoreTookBack(t *testing.T) {
+	t.Parallel()
+	failures, total := sweep(restoredPastALull, 1, 20, 20)
+	if len(failures) > 0 || total.Lost == 0 {
+		t.Errorf("%d alarms, and the failures %v", total.Lost, failures)
+	}
+}
+
+func (w *World) evict(key *pgmodel.Key) {
+	for _, n := range w.nodes {
+		n.process.store.Update(key.Name, func(old memory.Meta, _ bool) (memory.Meta, []byte, memory.Action) { return old, nil, memory.Remove })
+	}
 }
