@@ -39,3 +39,4 @@ A recorded token is safe here, since it is not given for such a commit.
 To the replicas' streams those look just like the lost commit. A keeper of release 0.5 marks no proof.
 
 **Test.** `TestATicketWhoseCommitOnlyThePrimaryHadGetsNoOlderRow` gave older rows without the rule, from memory and with late streams. It also requires the `LOST`. The flaw `replicas-proof` removes the rule.
+On real servers, `TestWhileAPrimaryIsSilentOnlyATicketThatItAloneMayHaveIsRefused` cancels the wait instead, and gave the older row in three runs of three without the rule. It also serves the tickets of a rollback and of an update that changed no row.
