@@ -2,6 +2,7 @@ package prober
 
 import (
 	"errors"
+	"io"
 	"testing"
 	"time"
 
@@ -100,5 +101,18 @@ func TestDialsThatFailBesideASlowOneCountForNothingOnceThatWorks(t *testing.T) {
 	pr.WantDial(now + 1)
 	if pr.redial(now+1, d); d.dials == dials {
 		t.Error("a read must wait for the next regular dial")
+	}
+}
+
+func TestOnlyAFailureThatEndsTheSessionRenewsAnUnconfirmedAddress(t *testing.T) {
+	for failure, endsSession := range map[error]bool{io.EOF: true, origin.ErrChanging: false} {
+		now := clock.Instant(time.Hour)
+		spec := config.Shard{Interlock: config.InterlockOff, Members: []config.Member{{Name: "a", URL: "postgres://a/app"}, {Name: "b", URL: "postgres://b/app"}}}
+		pr := New(now, Config{Spec: spec}, &dialer{}, new(clock.Alarm), proof.NewLedger(spec))
+		pr.members[1].address.unconfirmedSince, pr.members[1].sent = now, now.Add(2*listedPatience)
+		pr.ProbeFailed(pr.members[1].sent, 1, failure)
+		if err := pr.CheckAddress(1); (err == nil) != endsSession {
+			t.Errorf("after %q, the check of the next answer gives %v", failure, err)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -9,6 +10,10 @@ import (
 
 // ServerTime is a reading of a member's own wall clock, in microseconds since 1970.
 type ServerTime int64
+
+// ErrChanging says that a member changed its role, timeline or set-up under a probe.
+// The next probe is likely to work, and may use the same connection.
+var ErrChanging = errors.New("the member changed during the probe")
 
 // Sample is a member's answer to a probe. The positions are read first, then the snapshot,
 // catalog and ownership, then After, and last the role and the history.

@@ -22,8 +22,15 @@ func TestAMemberThatChangesUnderAProbeKeepsItsSession(t *testing.T) {
 
 	shard.Exec("UPDATE public.ahead SET bytes = 1 << 20")
 	shard.Settle()
-	if _, err := p.Ask(t.Context(), origin.Question{}); !errors.Is(err, ErrChanging) {
-		t.Fatalf("with more received than the timeline has, the probe gave %v", err)
+	newcomer := open(t, shard, shard.Replicas()[0])
+	for _, asked := range []*Prober{p.Prober, newcomer.Prober} {
+		if _, err := asked.Ask(t.Context(), origin.Question{}); !errors.Is(err, origin.ErrChanging) {
+			t.Fatalf("with more received than the timeline has, the probe gave %v", err)
+		}
+	}
+	// A keeper takes a server's first answer to show where the address led when that probe left.
+	if newcomer.session != nil {
+		t.Error("a session that has never answered was kept, and would pass for a new connection")
 	}
 	shard.Exec("UPDATE public.ahead SET bytes = 0")
 	shard.Settle()

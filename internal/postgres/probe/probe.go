@@ -28,10 +28,6 @@ import (
 // LockLifetime is how long a member keeps a silent prober's connection, and so its budget locks.
 const LockLifetime = time.Second
 
-// ErrChanging says that the member changed its role, timeline or set-up under a probe.
-// The next probe is likely to work.
-var ErrChanging = errors.New("the member changed during the probe")
-
 // Prober probes one member. Its methods must be called one at a time.
 type Prober struct {
 	target  postgres.Target
@@ -64,7 +60,7 @@ func Once(ctx context.Context, target postgres.Target) (origin.Sample, error) {
 }
 
 // Probe samples the member. It tries to take or keep the given budget locks, and releases any
-// other. An error but ErrChanging releases them all. Catalog and Ownership are the same pointers as before unless
+// other. An error releases them all, though origin.ErrChanging may not. Catalog and Ownership are the same pointers as before unless
 // they changed.
 func (p *Prober) Probe(ctx context.Context, locks origin.Locks) (origin.Sample, error) {
 	return p.Ask(ctx, origin.Question{Locks: locks})
@@ -150,10 +146,12 @@ func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample 
 	if intact := stop(); !intact && err == nil {
 		err = ctx.Err()
 	}
-	switch {
-	case err == nil:
+	// A change leaves the session sound, and a login is slow while writers crowd onto a new primary. But a session's
+	// first answer counts as a new connection's, and so must come from the probe that connected.
+	survives := reused && errors.Is(err, origin.ErrChanging)
+	if err == nil {
 		p.session.synchrony.reportLapse(&sample)
-	case !errors.Is(err, ErrChanging): // That leaves the session sound, and a login is slow while writers crowd onto a new primary.
+	} else if !survives {
 		p.Close()
 	}
 	// A server that is starting, or changing its role, must be heard as soon as it can answer. So must one whose tables are locked.
@@ -205,7 +203,7 @@ func (p *Prober) sample(ctx context.Context, question origin.Question) (origin.S
 		case hurried:
 			continue
 		case loads == maxLoads:
-			return origin.Sample{}, ErrChanging
+			return origin.Sample{}, origin.ErrChanging
 		}
 		p.target.Caller().Leave()
 		p.progress()
@@ -249,5 +247,5 @@ func connectionEnded(err error) bool {
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
 		return failure.SeverityUnlocalized == "FATAL"
 	}
-	return !errors.Is(err, ErrChanging)
+	return !errors.Is(err, origin.ErrChanging)
 }

@@ -95,7 +95,7 @@ func (s *connection) readAll(ctx context.Context, question origin.Question) (ori
 	// IDENTIFY_SYSTEM counts only the log of the timeline that it names. If it gives less than
 	// was held before, what was held belongs to another timeline.
 	if identified, err := wal.ParseLSN(identity[2]); err != nil || identified < sample.Held || after.primary != before.primary {
-		return origin.Sample{}, marks{}, ErrChanging
+		return origin.Sample{}, marks{}, origin.ErrChanging
 	}
 	if wasPrimary := s.primary; wasPrimary != sample.Primary {
 		s.primary = sample.Primary
