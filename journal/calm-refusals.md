@@ -25,7 +25,7 @@ In the simulator, with nodes that lost up to 60% of their time, 92% of the permi
 
 | Rule | Its own gain | Measured by |
 | --- | --- | --- |
-| A gate has room for what its shard answers in half a second. All gates together have 16,384, and narrow only while the node is late and most of its proofs are over 0.4 s old. | None shed, against 74% | A unit test of a late node, with 20,000 misses a second that each take 200 ms |
+| A late node's gates narrow to 256 reads each and not to 32, unless most of its proofs are over 0.4 s old | Not measured | 64 gates then have room for 16,384 reads, as in the run below. A unit test shows only the rule. |
 | A hinted key needs no permit, so it gets the room of a hot one | Not measured | A unit test shows only the rule. |
 | A want that has to be repeated goes to the other guard, unless that one has lately left a want unanswered too | None refused, against 9.9% | The simulator: 1,800 misses a second of a limit of 4,000, and up to 90 ms on each leg between one keeper and its members |
 | A node asks for a copy for as long as it serves hits, and not only while its feed is under 0.5 s late | None shown | The simulator did not reproduce that shard's repeats, with both keepers slow in six ways. |
@@ -57,16 +57,20 @@ So a starved node's cold start is no longer than under 0.5, which [the hits' loo
 
 **That was wrong for several starved nodes that each have few shards.** Another measurement had four of them read 60,000 keys from the origin 203,000 times, against 101,000 before.
 A trace showed nodes that were seconds behind with each other's messages. They were sent only the fills that they had asked for, and had the rest read again.
-A late timer does not show that, since a machine that merely stalls has one too. Old proofs do. So gates narrow again, but only then.
+A late timer does not show that, since a machine that merely stalls has one too. Old proofs do. So we next had gates narrow only then (2f8f6b80).
 
-| Four nodes with 15,000 rows; they run for | 811cf404 | Never narrow | Narrow when late | **When late, with old proofs** |
+| Four nodes with 15,000 rows; they run for | 811cf404 | Never narrow | Narrow when late | When late, with old proofs |
 | --- | --- | --- | --- | --- |
 | 15%: seconds to 95% absorbed | 5, 7 | 5, over 10 | 5, 7 | 4, 5 |
 | Thousands of origin reads | 20, 18 | 20, 20 | 20, 15 | 19, 17 |
 | 10% | 4, 6 | 5, 6 | 5, 6 | 4, 6 |
 | Thousands of origin reads | 19, 19 | 22, 23 | 20, 23 | 21, 16 |
 
-The machine's noise is as large as these differences. In the real size's cold start, a node's oldest proof of 64 was typically 0.5 to 0.6 s old. We expect most to have been under 0.4 s, but have no sample of them.
+The machine's noise is as large as these differences. And in three pairs of `forty-apps.yaml`, whose four nodes were starved beside their applications, that build refused 2.0 to 2.3 million keys against 0.6 to 1.1.
+It also had new event loops. With the same gates, those refused 1.9 and 1.6 million against 1.6 and 1.2 on a machine that was too crowded to say more. We could not tell the two causes apart.
+**So a late node narrows its gates as it always did, and only their floor is higher.** With eight shards or fewer, the gates' room is that of 811cf404.
+
+In the real size's cold start, a node's oldest proof of 64 was typically 0.5 to 0.6 s old. We expect most to have been under 0.4 s, but have no sample of them.
 
 ## At the real size again
 

@@ -156,7 +156,7 @@ So shedding answers more from fewer fills. Answers still dip when the node loses
 a backlog far above its room, so the modest now get room above that. A limit of 16 waiting reads made any client immodest after a hiccup, so it is now also a quarter of the shard's. And the guard hears of
 few of a gated flood's misses, and could take it for modest, so the node no longer names that client. The benchmark's own process was also stalling, so we cannot say what each gained.
 
-A late node now [narrows its gates only if its proofs are old](calm-refusals.md). With no gate anywhere, all this costs a miss one atomic load, and a hit one store.
+A gate now [narrows to 32 only if the node's proofs are old](calm-refusals.md). With no gate anywhere, all this costs a miss one atomic load, and a hit one store.
 
 ## Losing a node at 70%
 

@@ -24,10 +24,9 @@ const (
 	heavyLoad = 16 << 10
 	// It is late if Tick, beyond the first tickPatience of each gap, was missing for a quarter of the time.
 	tickPatience = 10 * time.Millisecond
-	// A gate has room for what its shard answers in that time, and all together for heavyLoad reads. To let fewer wait leaves
-	// permits unused, so a node does that only while it is late and its feeds lag. Even then leastAllowance reads
-	// may wait behind its gates, and leastRoom behind each, since only fills end a cold start.
-	leastAllowance, leastRoom = 2048, 32
+	// However late it is, leastAllowance reads may wait behind its gates. Among many shards that is too few for misses
+	// of 100 ms to use the origin limit, and only fills end a cold start. So each gate keeps usualRoom, or leastRoom if the node's feeds lag.
+	leastAllowance, usualRoom, leastRoom = 2048, 256, 32
 	// A feed lags if its proof is older than lagAge, which is twice the longest interval of its polls.
 	lagAge = 400 * time.Millisecond
 	// A gate goes after so many reviews in which it refused nothing.
@@ -75,7 +74,7 @@ type pressure struct {
 	// busyAt is the last Tick if that asked for another soon, and missed the time that such were overdue.
 	busyAt, reviewedAt clock.Instant
 	missed             time.Duration
-	// allowance is the room of all gates together. It halves while the node is late and its feeds lag.
+	// allowance is the room of all gates together. It halves while the node is late.
 	allowance int64
 }
 
@@ -147,20 +146,29 @@ func (c *Cache) reviewPressure(now clock.Instant, waiting bool) {
 	switch {
 	case !p.gated.Load():
 		p.allowance = rooms
-	case late && feedsLag(now, shards):
+	case late:
 		p.allowance /= 2
 	default:
 		p.allowance += p.allowance / 4
 	}
-	p.allowance = max(min(p.allowance, rooms, heavyLoad), leastAllowance)
+	p.allowance = max(min(p.allowance, rooms, heavyLoad/2), leastAllowance)
+	lagging := late && feedsLag(now, shards)
 	for _, s := range shards {
 		if s.traffic.room == 0 {
 			s.gate.Store(nil)
 		} else {
-			s.setGate(now, min(s.traffic.room, max(p.allowance/gates, leastRoom)), late)
+			s.setGate(now, min(s.traffic.room, p.share(gates, lagging)), late)
 		}
 	}
 	p.gated.Store(gates > 0)
+}
+
+// share is the most room that each of so many gates may have.
+func (p *pressure) share(gates int64, lagging bool) int64 {
+	if lagging {
+		return max(p.allowance/gates, leastRoom)
+	}
+	return max(p.allowance/gates, min(usualRoom, heavyLoad/gates), leastRoom)
 }
 
 // feedsLag reports whether most shards' do. A node that is late may only be on a machine that stalls. But one whose

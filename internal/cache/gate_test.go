@@ -3,7 +3,6 @@ package cache
 import (
 	"maps"
 	"slices"
-	"sort"
 	"strconv"
 	"strings"
 	"testing"
@@ -22,8 +21,6 @@ type pressed struct {
 	// Tick is called once in gap.
 	gap   time.Duration
 	fills int
-	// A fill takes at least delay.
-	delay time.Duration
 	// The feed's proofs are lag old.
 	lag time.Duration
 	// Each letter of offered is a table that offer misses.
@@ -60,14 +57,13 @@ func (p *pressed) offer(perSecond int, d time.Duration) (shed int) {
 				p.unfilled = append(p.unfilled, r)
 			}
 		}
-		ripe := sort.Search(len(p.unfilled), func(i int) bool { return p.now.Sub(p.unfilled[i].Arrived) < p.delay })
-		first := max(0, ripe-int(time.Duration(p.fills)*p.gap/time.Second))
-		for _, r := range slices.Backward(p.unfilled[first:ripe]) {
+		first := max(0, len(p.unfilled)-int(time.Duration(p.fills)*p.gap/time.Second))
+		for _, r := range slices.Backward(p.unfilled[first:]) {
 			p.Receive(p.now, "n", protocol.Message{Registration: p.shard(0).keepers.Registration,
 				Result: &protocol.Result{Outcome: origin.Absent, OwnHorizon: p.now, Entry: protocol.Entry{Key: string(r.Key), Absent: true,
 					Epoch: 1, System: 1, Timeline: 1, Fingerprint: 1, Booted: p.report.Incarnation.Booted, Lower: 100, Upper: 100}}})
 		}
-		p.unfilled = slices.Delete(p.unfilled, first, ripe)
+		p.unfilled = p.unfilled[:first]
 		p.Tick(p.now)
 	}
 	return shed
@@ -98,26 +94,15 @@ func TestALateNodeLetsWaitLittleMoreThanItsShardAnswers(t *testing.T) {
 	}
 }
 
-// Misses of 200 ms are no backlog, although a node that is always late has 4,000 of them waiting behind a gate.
-func TestAGateLetsInAllTheMissesThatItsShardAnswersInTime(t *testing.T) {
-	const perSecond = 20_000
-	p := newPressed(late, 200)
-	if p.offer(perSecond, 1500*time.Millisecond) == 0 {
-		t.Fatal("there is no gate")
-	}
-	p.fills, p.delay = 2*perSecond, 200*time.Millisecond
-	p.offer(perSecond, 3*time.Second)
-	if shed := p.offer(perSecond, time.Second); shed > 0 {
-		t.Errorf("%d of %d misses were shed", shed, perSecond)
-	}
-}
-
-func TestALateNodeWhoseFeedLagsLetsFewReadsWait(t *testing.T) {
-	p := newPressed(late, 10_000)
-	p.lag = time.Second
-	p.offer(20_000, 4*time.Second)
-	if waiters := p.shard(0).waiters.Load(); waiters > leastAllowance {
-		t.Errorf("%d reads wait", waiters)
+func TestALateNodeWithManyShardsLetsMoreReadsWaitUnlessItsFeedsLag(t *testing.T) {
+	for lag, want := range map[time.Duration]int64{0: heavyLoad, time.Second: leastAllowance} {
+		p := newPressed(late, 10_000)
+		p.lag = lag
+		p.offer(20_000, 3*time.Second)
+		lagging := feedsLag(p.now, *p.shards.Load())
+		if few, many := 4*p.pressure.share(4, lagging), 64*p.pressure.share(64, lagging); few != leastAllowance || many != want {
+			t.Errorf("with proofs %v old, four gates would have room for %d reads, and 64 for %d", lag, few, many)
+		}
 	}
 }
 
