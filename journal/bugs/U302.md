@@ -28,7 +28,7 @@ A failover was weighed again. A replica that lagged can follow a restored copy p
 `TestARestartThatNoNodeSawLosesNothingForATokenWithNoRecord` is expected to fail.
 
 `TestARunThatNoNodeReachedLosesNothing` is expected to fail too. With no interlock, a primary is promoted out of reach, takes writes, and is replaced before any probe has reached it. That gives a needless alarm in 56 of 60 seeds,
-both at 6cb7b01c and with tickets and the cheaper probes. Seed 137 of `TestRandomFaultsWithShortMemory` drew that history. The judge files it under `Unwatched`, since no probe reached that run, and counts it against that budget.
+both at 6cb7b01c and with tickets and the cheaper probes. Seed 137 of `TestRandomFaultsWithShortMemory` drew that history. The judge files it under `Unwatched`, since that run had no interlock and no probe reached it, and counts it against that budget.
 
 The alarm is the only safe answer:
 

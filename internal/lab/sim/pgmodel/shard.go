@@ -107,8 +107,8 @@ func (s *Shard) Twinned() []wal.Timeline { return s.twinned }
 // Interrupted reports whether the shard's first primary has been restarted or replaced.
 func (s *Shard) Interrupted() bool { return s.Restarts > 0 || s.Promotions > 0 }
 
-// HadObscureRun reports whether some run of a primary was easy to miss. It lasted under a second, no probe reached it, or it committed
-// what an earlier run had prepared, which leaves no note.
+// HadObscureRun reports whether some run of a primary was easy to miss. It lasted under a second, it had no interlock and no probe
+// reached it, or it committed what an earlier run had prepared, which leaves no note.
 func (s *Shard) HadObscureRun() bool { return s.obscureRun }
 
 // Vouches reports whether the store's notes show that a run's log is there up to a position, with no help from a node.
@@ -132,7 +132,8 @@ func (s *Shard) Remembers(run token.Incarnation, end wal.LSN, since virtual.Time
 
 // endRun is called just before the primary stops or is replaced.
 func (s *Shard) endRun() {
-	brief, unreached := s.store.loop.Now()-s.runBegan < time.Second, s.primaryProbed < s.runBegan
+	brief := s.store.loop.Now()-s.runBegan < time.Second
+	unreached := s.primaryProbed < s.runBegan && !s.Primary.Sealed()
 	if s.Primary.Up() && s.runBegan != 0 && (brief || unreached) {
 		s.obscureRun = true
 	}
