@@ -67,7 +67,7 @@ A late timer does not show that, since a machine that merely stalls has one too.
 | Thousands of origin reads | 19, 19 | 22, 23 | 20, 23 | 21, 16 |
 
 The machine's noise is as large as these differences. And in three pairs of `forty-apps.yaml`, whose four nodes were starved beside their applications, that build refused 2.0 to 2.3 million keys against 0.6 to 1.1.
-It also had new event loops. With the same gates, those refused 1.9 and 1.6 million against 1.6 and 1.2 on a machine that was too crowded to say more. We could not tell the two causes apart.
+It also had new event loops. With the same gates, those refused 1.9 and 1.6 million against 1.6 and 1.2 on a machine that was too crowded to say more. In one further run each, it refused 2.1 million as it was, 0.6 with the earlier loops, and 0.8 with the earlier gates. So it took both to collapse.
 **So a late node narrows its gates as it always did, and only their floor is higher.** With eight shards or fewer, the gates' room is that of 811cf404.
 
 In the real size's cold start, a node's oldest proof of 64 was typically 0.5 to 0.6 s old. We expect most to have been under 0.4 s, but have no sample of them.
