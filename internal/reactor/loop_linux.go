@@ -120,6 +120,8 @@ func (l *Loop) Do(job func()) {
 
 // runAside runs a job that a swamped loop has let go. If that would have made a long round, the loop stays swamped.
 func (l *Loop) runAside(job func()) {
+	offLoop.take()
+	defer offLoop.give()
 	began := readClock()
 	job()
 	if now := readClock(); now-began >= longRound {

@@ -33,11 +33,13 @@ func reserve(change int) {
 	}
 }
 
-// unparked counts the loops that have one of the common processors, awake or asleep.
-var unparked atomic.Int32
+// unparked counts the loops that have one of the common processors, awake or asleep, and unparkedReserved those that have their own.
+var unparked, unparkedReserved atomic.Int32
 
 func (l *Loop) countUnparked(change int32) {
-	if !l.reserved {
+	if l.reserved {
+		unparkedReserved.Add(change)
+	} else {
 		unparked.Add(change)
 	}
 }

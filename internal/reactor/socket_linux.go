@@ -113,6 +113,7 @@ func (s *socket) Read(p []byte) (int, error) {
 		} else if s.task.loop.Swamped() {
 			s.task.Leave()
 			s.block(unix.POLLIN, left)
+			s.task.takeTurn()
 			s.pending.Store(true)
 		} else if err := s.await(left); err != nil {
 			return 0, err
@@ -128,6 +129,7 @@ func (s *socket) received(n int, full bool) {
 	if s.unrested += n; s.unrested >= backlogBytes {
 		s.pending.Store(true)
 		s.task.Leave()
+		s.task.takeTurn()
 	}
 }
 

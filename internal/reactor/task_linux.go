@@ -19,6 +19,8 @@ type Task struct {
 	// onLoop says who runs the task. The loop gives it back through handBack.
 	onLoop   bool
 	handBack chan pause
+	// hasTurn says that it holds one of offLoop's.
+	hasTurn bool
 }
 
 // pause is why a task stopped running.
@@ -43,6 +45,7 @@ func (l *Loop) Run(work func(*Task)) {
 	t.resume, t.timer = t.runOnLoop, l.NewTimer(t.wakeOnLoop)
 	t.next, _ = iter.Pull(func(yield func(pause) bool) {
 		t.yield = yield
+		defer t.giveTurn()
 		work(t)
 	})
 	for {
@@ -105,13 +108,16 @@ func (t *Task) wakeOnLoop() {
 
 // Wait returns after a Wake or the timeout, and sometimes for no reason.
 func (t *Task) Wait(timeout time.Duration) {
+	t.giveTurn()
 	t.timer.Reset(timeout)
 	t.yield(waiting)
 	t.timer.Stop()
+	t.takeTurn()
 }
 
 // Leave takes the task off the loop until its next wait, so that it may block or work at length.
 func (t *Task) Leave() {
+	t.giveTurn()
 	if t.onLoop {
 		t.yield(leaving)
 	}
