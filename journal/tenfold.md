@@ -129,3 +129,36 @@ A heavy feed leaves the node's loop for a goroutine for each peer, and a tick's 
 | Cores | 3.12, 3.63, 3.59 | 3.80, 3.89, 3.70 |
 
 It was not kept, since it also bounds how fast a cold node takes fills, and that was not measured. It is the trial to repeat on an idle machine. Most of the tail is still unexplained.
+[hit-tail](hit-tail.md) has its cause.
+
+## A second pass
+
+These were measured on a machine with two to four times more work than cores, so builds ran side by side.
+
+| Change | Measured by | Before | After |
+| --- | --- | --- | --- |
+| A row that has grown keeps its cell. Freeing that read the records of the cells behind it. | `BenchmarkFeed` in `cache/memory`, ns | 695, 649 | 597, 536 |
+| An index grows from its cells, whose keys can be fetched together. | `BenchmarkColdFills`, ns | 1,137, 1,075 | 908, 929 |
+| A varint of one byte, and an empty slice, are read without the general code. | Decoding 16 commits, median ns | 2,897 | 1,873 |
+| Those three together | The rig's change, with `-nodes 4 -shards 320 -changes 200000 -keeper=false`, µs | 1.96, 2.05 | 1.66, 1.87 |
+| A key's slot is worked out four bytes at a time. A fill needs it two or three times. | `BenchmarkSlotOf`, ns | 58 | 25 |
+| A loop without clients waits in one `epoll_wait`, and no loop reads its bell. | System calls for a packet; for a posted job, by the code | 3; 3 | 2; 2 |
+
+A shortened `tramline.yaml` ran side by side with and without the last two, and [the clients' own processors](hit-tail.md). The nodes took 12.3, 14.5, 11.6 and 12.5 s for 12.9, 13.9, 12.3 and 12.9.
+Absorption was within 0.06 points. The cold start took 5, 7, 6 and 5 s for 6, 6, 5 and 5, and the misses' p99 was 52, 95, 49 and 85 ms for 51, 93, 42 and 62.
+
+| Tried and left | Result |
+| --- | --- |
+| A prefetch that knows each write's size and place (08b720ad) | 677 and 563 ns, against 597 and 536 |
+| Fetching a shard's state one report ahead (d80327d8) | 1.73 and 1.79 µs a change, against 1.66 and 1.87 |
+| Faulting pages in 64 KB at a time; as huge pages | In a loop of C, 4 KB take 1.2 and 0.45 µs for 1.7. That is 0.1 and 0.2 µs of a fill, and the second leaves 1 MB unused in each partition. Not built. |
+
+| Aim | Roofline | Now | What stands in the way |
+| --- | --- | --- | --- |
+| A change in 1 µs | 0.4 | 1.7 to 1.9 | Storing takes 0.55, mostly in waits for a dozen cache lines. The rest is the socket's copy, decoding, page faults while arenas grow, and a twelfth of a report. |
+| A cold fill in 3 µs | 0.4, and 0.3 for its new page | 2.0 in `BenchmarkOthersFills`, before the slot's change. The rig's 7 was not measured again. | The rig's figure includes the node's own misses. At the real size a quarter of a copy's cost is the first touch of memory. |
+| 640 idle shards on 0.2 cores | 0.08 for the probes alone | About 0.6, as before | The keepers' steps are 30%, reports 12%, sockets 11%, the codec 12% and the scheduler 9%, all on cold caches. Only fewer polls would do, and those date the proofs. |
+| 8 million hits a second among 30 million rows | 16 | Not measured again | [Huge pages and other prefetches](hit-path.md) gained 3% or nothing. The rig takes four minutes to load those rows, and needs 20 idle cores. |
+| The nodes' time in `tramline.yaml` at 0.6 of release 0.5's | | Unchanged within the noise | Applying the feed is 5% of it, the stream 7% and the keepers' steps 10%. The kernel has a fifth, and no function of ours has 3%. |
+
+**A surge still ends.** For 5 s the keepers of one node of four were offered 600,000 commits a second, and took 320,000. All shards were fresh 15 to 20 s later, and nearly all had dropped their entries. This was one run.
