@@ -26,6 +26,9 @@ ones are in [docs/performance.md](../docs/performance.md).
 | [node-package](node-package.md), [python-package](python-package.md) | How do the packages read, and take tokens under an ORM? |
 | [tickets](tickets.md), [ticket-keepers](ticket-keepers.md), [ticket-writers](ticket-writers.md) | How can a token be taken inside the write's own transaction? |
 | [saved-rows](saved-rows.md) | How does a node keep its rows through a restart, and why are they right? |
+| [full-restart](full-restart.md) | Why did a restart of all nodes refuse for seconds, even with saved rows? |
+| [snapshots](snapshots.md) | How does a multi-get show whole transactions? |
+| [watches](watches.md) | Why is a watch a repeated read under a lease? |
 | [auto-copies](auto-copies.md), [where-a-fill-goes](where-a-fill-goes.md) | What if one node cannot hold all rows, and who gets a row that was just read? |
 | [full-links](full-links.md) | How does a tier warm up and recover when its links have little to spare? |
 | [logins](logins.md) | How do shards on one server share their redials, and when may a slow probe finish? |
@@ -74,6 +77,7 @@ ones are in [docs/performance.md](../docs/performance.md).
 | [pooled-failover](pooled-failover.md) | Can a pooler take a commit and its token to two servers? |
 | [overload](overload.md) | What happens when there is more to do than a node can? |
 | [node-memory](node-memory.md) | How do thousands of connections share 300 MB? |
+| [room-for-garbage](room-for-garbage.md) | Why did a lost zone collapse the real size, and how much heap does a node need? |
 | [keys](keys.md) | How are times, bytes and enums spelled in a key? |
 | [moves](moves.md) | How does a slip in a move, or a wrong routing, end in an error? |
 | [migrations](migrations.md) | How does a migration come to leave each cached table right, or fail? |
@@ -100,6 +104,9 @@ ones are in [docs/performance.md](../docs/performance.md).
 | [node-cpu](node-cpu.md) | Where does a node's CPU time go? |
 | [network-loop](network-loop.md) | How does a node wait for its sockets? |
 | [hit-path](hit-path.md) | What does a hit cost, and how low can it go? |
+| [unhurried-hits](unhurried-hits.md) | What does a hit cost when nothing is saturated? |
+| [reads-that-wait](reads-that-wait.md) | Where does a miss spend its time? |
+| [calm-refusals](calm-refusals.md) | Why were reads refused with no fault, and permits left unused? |
 | [memory-layout](memory-layout.md) | How are entries stored and evicted? |
 | [stream-driver](stream-driver.md) | How is the stream parsed, and what does it leave on a member? |
 | [local-reads](local-reads.md) | How does a client read a node's memory, and still keep the promises? |
@@ -124,6 +131,7 @@ ones are in [docs/performance.md](../docs/performance.md).
 | [scale](scale.md) | What happens on separate machines, up to Tramline's real size? |
 | [real-size](real-size.md) | Do groups and local reads carry that size, through a lost zone? |
 | [ten-times](ten-times.md) | What would ten times that need, and what gives way first? |
+| [larger-fleet](larger-fleet.md) | Does one node of 32 carry its share of 300 million rows, and restart within a minute? |
 | [assumptions](assumptions.md) | Where did the code disagree with PostgreSQL, pgx or etcd? |
 | [review-serving](review-serving.md), [review-client](review-client.md) | What did fresh readings of the serving path, the client and the rosters find? |
 | [lost-limits](lost-limits.md) | Which wrong reports of `LOST` can no rule avoid? |

@@ -89,3 +89,16 @@ In the first run the generator also had less of the machine, so that pair overst
 - A keeper surveys the nodes' places one at a time, each with a login, and starts its scout anew for each earlier place. After a crash, twenty nodes have twenty places.
 - A first probe is about 35 round trips.
 - A node with no `data_dir`, or a new name, does not know which shards it kept.
+
+## On twenty machines
+One run of `tramline-real-restart.yaml` at 01ccd6c7 refused **5.0 s of traffic, against a target of 1**, with no violation. A starved generator accounts for about 0.5 s of that.
+
+| Seconds after `SIGTERM` | |
+| --- | --- |
+| 0 to 7.5 | The nodes served and saved. One took 6.1 s for 2.2 GB, and all waited for the slowest. |
+| 7.5 to 9 | No node ran. |
+| 9 to 12 | Keepers logged in. A first probe is 35 round trips and 0.1 s of its member's CPU, and each machine had twelve at once. Some passed their deadline and began again. |
+| 10 to 19 | The rows were loaded, in 4 to 10 s, while misses used up the origin limit. A tenth of them had changed. |
+| 14.5 | Fewer than 1 read in 20 was refused. |
+
+So the keepers' start alone exceeds the target there, however quick the load is. Three quarters of a first probe's CPU time is in four statements that prepare and read the catalog.

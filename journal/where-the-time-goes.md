@@ -121,6 +121,8 @@ One run each of 01ccd6c7, on new machines whose hosts took up to 5 of their 8 co
 | Lost, against three times that bare p99; in as long a calm, s | 0.61; 0.37 | 7.0; 0.76 | |
 | Cores: nodes; generators | 40; 42 | 45; 44 | |
 
+Over sockets, one generator lost 5.5 of its 8 cores to its host. It had 98% of the calm refusals, and without it the cold start took about 15 s.
+
 **With local reads the machines were full.** A node, ten applications and the tunnel left 0.6 of 8 cores idle, and the generators sent a tenth of their calls late. So that run shows an overload, and not local reads.
 
 **What a lost zone still costs is its 21 failovers.** Nothing else was refused. Two seconds after a promotion the shard's last proof expires, and the next came 0.3 to 3 s later, while its writes had resumed.
