@@ -108,6 +108,8 @@ We expect little: replies take 0.2 ms, so no reads gather, and there are no toke
 Twice Valkey's rate allows 10.3 s. The floor has 6.7, and a node's feed and probes take about 1.9, as with local reads. That leaves 0.85 µs a read for all of our code at both ends, which has 2.7.
 Six times allows 3.4 s, of which the feed and the floor's reading alone take all. So that aim needs a cheaper feed at 2,500 writes a second. Valkey's client also waits 1 ms to fill its batches, and its p50 is 1.2 ms against our 0.7.
 
+The new client does not lengthen that cold start beyond the noise. Against nodes of 811cf404 it had 0.81, 0.89 and 1.12 million reads refused in 8 s, and the old client 1.07, 1.22 and 0.61, in turn. One earlier run of the new client had 1.24.
+
 ## The tail
 
 These are one run each of tramline.yaml in tmpfs, with 22 s of warm-up and 15 s measured, in turn, with `--cache-mb 512 --breakdown`. Cells are p50; p99, in ms.
