@@ -124,3 +124,14 @@ func TestAColdMGetOfTooManyBytesIsAnError(t *testing.T) {
 		t.Errorf("got %.100q", s.output())
 	}
 }
+
+func TestASnapshotTooLargeEvenToHoldIsAnError(t *testing.T) {
+	onBothLinks(t, Options{}, func(t *testing.T, h *harness) {
+		c, keys := h.dial(), 2*maxHeldBytes/len(bigRow)
+		c.send("FCALL_RO get_snapshot 0 " + strings.Repeat(" miss:1", keys))
+		for range keys {
+			receive(t, h.awaited).Answer(cache.Answer{Row: bigRow})
+		}
+		c.expect("-ERR " + snapshotTooLarge.Reason)
+	})
+}

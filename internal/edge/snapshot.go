@@ -2,6 +2,7 @@ package edge
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -303,13 +304,25 @@ func (p *snapshotPart) keep(answer cache.Answer) {
 
 // failure returns the answer that ends the snapshot, if any does. A loss comes first, and then what no retry would mend.
 func (n *snapshot) failure() *cache.Answer {
-	for _, status := range []cache.Status{cache.Lost, cache.Invalid, cache.Refused, cache.Elsewhere} {
-		i := slices.IndexFunc(n.answers, func(a cache.Answer) bool { return a.Status == status })
-		if i >= 0 && status == cache.Elsewhere {
-			return &cache.Answer{Status: cache.Refused, Cause: read.NoOwner, Reason: "this node does not hold all of the keys, and cannot ask others"}
-		} else if i >= 0 {
-			return &n.answers[i]
-		}
+	size := 0
+	for i := range n.answers {
+		size += len(n.answers[i].Row)
+	}
+	var tooLarge *cache.Answer
+	if size > maxSnapshotBytes {
+		tooLarge = &snapshotTooLarge
+	}
+	failure := cmp.Or(n.first(cache.Lost), n.first(cache.Invalid), tooLarge, n.first(cache.Refused))
+	if failure == nil && n.first(cache.Elsewhere) != nil {
+		return &cache.Answer{Status: cache.Refused, Cause: read.NoOwner, Reason: "this node does not hold all of the keys, and cannot ask others"}
+	}
+	return failure
+}
+
+// first returns the first answer with a status, or nil.
+func (n *snapshot) first(status cache.Status) *cache.Answer {
+	if i := slices.IndexFunc(n.answers, func(a cache.Answer) bool { return a.Status == status }); i >= 0 {
+		return &n.answers[i]
 	}
 	return nil
 }
@@ -317,14 +330,11 @@ func (n *snapshot) failure() *cache.Answer {
 // whole joins answers that are a snapshot.
 func (n *snapshot) whole() cache.Answer {
 	whole, next := cache.Answer{FreshUntil: n.began.Add(protocol.Usable)}, joinedToken("")
-	rows, size := make([][]byte, len(n.answers)), 0
+	rows := make([][]byte, len(n.answers))
 	for i := range n.answers {
 		a := &n.answers[i]
-		rows[i], size, whole.FreshUntil = a.Row, size+len(a.Row), min(whole.FreshUntil, a.FreshUntil)
+		rows[i], whole.FreshUntil = a.Row, min(whole.FreshUntil, a.FreshUntil)
 		next.add(a.Token)
-	}
-	if size > maxSnapshotBytes {
-		return snapshotTooLarge
 	}
 	whole.Row, whole.Token = bytes.Join(rows, []byte{wire.Separator}), []byte(next)
 	return whole
