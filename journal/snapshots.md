@@ -20,7 +20,7 @@ The simulator judges by the model's own records, and found the first four. The f
 | A replaced value is true up to just before the commit that replaced it. | A replica's fill is labelled one byte into the record that is being replayed. It showed the commit, beside another row's value from before. | No such label takes part. Once the feed has passed the record, the span starts at the record before. |
 | The same. | A scout gives many commits as one, so the key had changed earlier. | Only a commit with a stream's stamp extends a span. |
 | A timeline and a run name a log. | A lone primary flushes DDL before it shows it. One node reached that position under the old catalog, while another, or a fill, had the new rows. | The catalog is part of the log's name. No value may be ahead of its node's feed, and on a lone primary the feed's last position counts only if a row came with it, or a proof came after the entry. |
-| A causal read reflects all commits that lie earlier in the log. | A lone primary showed a later commit while an earlier, concurrent one was still invisible. A fill rightly lacked that one. | The promise was wrong. It names the commit itself and those acknowledged before. |
+| A causal read reflects all commits that lie earlier in the log. | A lone primary showed a later commit while an earlier, concurrent one was still invisible. A fill rightly lacked that one. | The promise was wrong. It names the commit itself and those visible before, which are all that it can have depended on. |
 | A reread that waits for the feed ends. | On real processes, with streams 300 ms late, other sessions' fills kept a busy entry ahead of the feed for a minute. | A fill is not stored over a tracked entry that snapshots are reading again, unless the feed is a second late. |
 
 A move carries part of a commit to a shard whose rows do not wait for the rest. So each answer says how long ago its node heard of a change of buckets, and within 2.5 s the other shards are read under a new proof. No clocks are compared.
@@ -34,7 +34,7 @@ A move carries part of a commit to a shard whose rows do not wait for the rest. 
 | Wait for the feed, and chase | Eight rows with 300 commits a second each, on six simulated nodes: at most 10, 8 and 25 rounds in three seeds. The limit is 32. |
 | **A key that is read again keeps its replaced values for a second** | At most 9, 8 and 8 rounds. The simulator sends each read to a random holder, so those must each keep it. |
 
-Rows that the stream cannot carry are the weak case: an unchanged out-of-line value makes each commit an invalidation. These are the refusals of 1,206 simulated snapshots of four such rows:
+Rows that the stream cannot carry were the weak case: an unchanged out-of-line value made each commit an invalidation. These are the refusals of 1,206 simulated snapshots of four such rows:
 
 | Rule | 300 commits/s | 100 | 30 |
 |---|---|---|---|
@@ -45,6 +45,7 @@ Rows that the stream cannot carry are the weak case: an unchanged out-of-line va
 | Also: rounds start afresh when a kept value is missing | 356 | 260 | 0 |
 
 The last three gained nothing, and are in commit e91df804. A guard paces each key's fills by itself, so different keys' fills seldom fall between the same two commits. One fill of all of a snapshot's keys would end that, and is not built.
+[Overlays](bugs/hot-large-rows.md) took the fills away instead, for rows that are read by their primary key. Look-ups are still as in the table.
 
 ## Measured
 

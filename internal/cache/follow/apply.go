@@ -155,14 +155,15 @@ func (s *Shard) applyChange(now clock.Instant, l *fresh.Layout, commit *origin.C
 	if r == nil || r.Shard != s.id && !flaw.On(flaw.Ownership) {
 		return // It is a move's copy or clean-up, or of a reference table that is read from another shard.
 	}
-	if change.Op != origin.Invalidate {
+	carried := change.Op != origin.Invalidate || change.HasOverlay()
+	if carried {
 		s.next.RowsAt = at
 	}
 	if s.replaced.pins != nil {
 		s.keepReplaced(now, l, change.Key, commit)
 	}
 	table := s.Facts.Table(change.Key)
-	whole := change.Op != origin.Invalidate && table != nil && s.takesRows(commit, table) && s.follows(l, change.Slot) &&
+	whole := carried && table != nil && s.takesRows(commit, table) && s.follows(l, change.Slot) &&
 		(at >= r.From || flaw.On(flaw.Ownership))
 	meta := memory.Meta{Lower: at, Upper: at, Timeline: s.next.History.Timeline,
 		Generation: l.Generation, Bucket: change.Bucket, Absent: change.Op == origin.Delete}
@@ -176,6 +177,9 @@ func (s *Shard) applyChange(now clock.Instant, l *fresh.Layout, commit *origin.C
 			unasked = flaw.On(flaw.EditCreates) // the entry may have been removed meanwhile
 		}
 		meta.Absent = len(row) == 0
+	} else if whole && change.HasOverlay() {
+		row, whole = s.overlaid(now, l, change, at)
+		unasked = false
 	}
 
 	s.memory.Update(change.Key, func(old memory.Meta, found bool) (memory.Meta, []byte, memory.Action) {

@@ -30,14 +30,30 @@ func (s *Shard) edited(now clock.Instant, l *fresh.Layout, table *origin.Table, 
 	}
 	defer ref.Release()
 	old := ref.Meta()
-	if !s.live(l, change.Slot, key, &old) || !s.standsJustBefore(key, &old, at) || !s.effort.affords(now, ref.Stored()) {
+	editable := (old.List || old.Sole) && !old.TooLarge
+	if !editable || !s.standsJustBefore(l, change.Slot, key, &old, at) || !s.effort.affords(now, editWork(ref.Stored())) {
 		return nil, false
 	}
 	return s.editor.Apply(ref.Stored(), change.Row, bound)
 }
 
-// standsJustBefore reports whether a live entry has every commit before a position, and none after it.
-// A row needs neither, since a change replaces all of it. A list that is not tracked may lack one:
+// overlaid is edited for a row whose commit left its large values unchanged.
+func (s *Shard) overlaid(now clock.Instant, l *fresh.Layout, change *origin.Change, at wal.LSN) (row []byte, known bool) {
+	key := keyspace.View(change.Key)
+	ref, found := s.memory.Peek(key)
+	if !found {
+		return nil, false
+	}
+	defer ref.Release()
+	old := ref.Meta()
+	if !s.standsJustBefore(l, change.Slot, key, &old, at) || !s.effort.affords(now, overlayWeight*len(ref.Stored())) {
+		return nil, false
+	}
+	return origin.Overlay(make([]byte, 0, len(ref.Stored())+len(change.Row)), ref.Stored(), change.Row)
+}
+
+// standsJustBefore reports whether an entry is live, and has every commit before a position and none after it.
+// A change that brings a whole row needs neither. A list that is not tracked may lack one:
 //
 //  1. A gap in the feed hides an insert, and raises the floor.
 //  2. An edit moves the list's bounds past the floor, so it is served again, without that row.
@@ -46,9 +62,8 @@ func (s *Shard) edited(now clock.Instant, l *fresh.Layout, table *origin.Table, 
 //
 //  1. It sees commit 5, which adds stop A, and commit 6, which puts B in its place.
 //  2. The feed brings commit 5. The list now has both stops, which was never so.
-func (s *Shard) standsJustBefore(key []byte, meta *memory.Meta, at wal.LSN) bool {
+func (s *Shard) standsJustBefore(l *fresh.Layout, slot keyspace.Slot, key []byte, meta *memory.Meta, at wal.LSN) bool {
 	lacksNone := s.next.Tracks(key, meta) || flaw.On(flaw.EditUntracked)
 	hasNoLater := meta.Upper <= at || flaw.On(flaw.EditBetween)
-	editable := (meta.List || meta.Sole) && !meta.TooLarge
-	return editable && lacksNone && hasNoLater
+	return s.live(l, slot, key, meta) && lacksNone && hasNoLater
 }

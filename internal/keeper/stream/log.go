@@ -148,7 +148,7 @@ func (l *Log) shedRows(room int) {
 		r := &l.Records[l.bare]
 		r.Changes = l.packer.bare.copyOf(r.Changes) // messages may share them
 		for i := range r.Changes {
-			if change := &r.Changes[i]; change.Op == origin.Put || change.Op == origin.Edit {
+			if change := &r.Changes[i]; change.Op != origin.Delete {
 				change.Op, change.Row = origin.Invalidate, nil
 			}
 		}

@@ -8,7 +8,7 @@ import (
 )
 
 // mergeChanges leaves one change for each key of a commit, since the states in between were never visible.
-// A row's last change says all. A list needs every edit, in order, and is removed if any of them is missing.
+// A row's last change says all, unless it is an overlay. A list needs every edit, in order, and is removed if any of them is missing.
 func mergeChanges(changes []origin.Change) []origin.Change {
 	if len(changes) <= mostCompared && !repeatsKey(changes) {
 		return changes
@@ -21,6 +21,8 @@ func mergeChanges(changes []origin.Change) []origin.Change {
 		case !seen:
 			change.Row = slices.Clip(change.Row) // so that an edit is appended to a copy
 			places[change.Key], merged = len(merged), append(merged, change)
+		case change.HasOverlay() && !flaw.On(flaw.LastEdit):
+			merged[at] = overlaid(merged[at], change.Row)
 		case change.Op != origin.Edit:
 			merged[at] = change
 		case merged[at].Op != origin.Edit:
@@ -34,6 +36,15 @@ func mergeChanges(changes []origin.Change) []origin.Change {
 		}
 	}
 	return merged
+}
+
+// overlaid returns a change with a later overlay laid over its row or overlay, or failing that a bare invalidation.
+func overlaid(change origin.Change, overlay []byte) origin.Change {
+	var ok bool
+	if change.Row, ok = origin.Overlay(nil, change.Row, overlay); !ok {
+		change.Op, change.Row = origin.Invalidate, nil
+	}
+	return change
 }
 
 // mostCompared is how many changes are quicker to compare in pairs than to put in a map.

@@ -43,6 +43,29 @@ func TestACommitHasOneChangeForEachList(t *testing.T) {
 	}
 }
 
+func TestAnOverlayJoinsItsCommitsEarlierChangeAndIsShedAsARowIs(t *testing.T) {
+	overlay := func(text string) origin.Change {
+		return origin.Change{Key: "r:1", Op: origin.Invalidate, Row: []byte(text)}
+	}
+	for _, c := range []struct {
+		first origin.Change
+		want  string
+	}{
+		{origin.Change{Key: "r:1", Row: []byte(`{"n":1,"a":1,"b":1}`)}, `r:1={"n":2,"a":1,"b":1}`},
+		{overlay(`{"n":1,"a":1}`), `r:1={"n":2,"a":1}?`},
+		{overlay(""), "r:1=?"},
+		{origin.Change{Key: "r:1", Op: origin.Delete}, "r:1=?"},
+	} {
+		var l Log
+		l.Append(0, []origin.Commit{{End: 10, Changes: []origin.Change{c.first, overlay(`{"n":2}`)}}}, 10)
+		merged := spell(l.Records[0].Changes)
+		l.shedRows(0)
+		if shed := spell(l.Records[0].Changes); merged != c.want || shed != "r:1=?" {
+			t.Errorf("want %s, got %s, and in a full log %s", c.want, merged, shed)
+		}
+	}
+}
+
 func TestACommitThatLosesItsRowsRemovesItsLists(t *testing.T) {
 	commit := origin.Commit{End: 10, Changes: []origin.Change{edit("l:1", "a")}}
 	var l Log

@@ -215,22 +215,22 @@ func (t *trust) amend(commits []origin.Commit, from, to wal.LSN) []origin.Commit
 			why = "the table changed under the stream"
 		}
 		if until := max(d.straddled, d.misread); from < until && t.catalog.Tables[i].Followed() {
-			removeLists(commits, t.catalog.Tables[i].Name)
+			removeEdits(commits, t.catalog.Tables[i].Name)
 			commits = append(commits, origin.Commit{End: min(to, until), Tables: []origin.TableChange{{Table: t.catalog.Tables[i].Name, Why: why}}})
 		}
 	}
 	return commits
 }
 
-// removeLists turns a table's edits into invalidations. A row is right whatever the log lacks before it, but a list is not:
+// removeEdits turns a table's edits and overlays into bare invalidations. A whole row is right whatever the log lacks before it, but a list is not:
 //
 //  1. The log lacks an insert at 10.
 //  2. An edit at 20 moves the list's bounds there, and a read with the insert's token is given it.
 //  3. The table's floor rises to 20, which spares the list.
-func removeLists(commits []origin.Commit, table string) {
+func removeEdits(commits []origin.Commit, table string) {
 	isEdit := func(change origin.Change) bool {
 		name, _ := keyspace.TableName(change.Key)
-		return change.Op == origin.Edit && name == table && !flaw.On(flaw.EditInDoubt)
+		return change.BuildsOnEntry() && name == table && !flaw.On(flaw.EditInDoubt)
 	}
 	for i := range commits {
 		if !slices.ContainsFunc(commits[i].Changes, isEdit) {

@@ -28,9 +28,13 @@ var migrating = Scenario{"migration", writing(everyKind...), func(w *World) {
 
 // pollLookups reads look-ups plainly, and far more often than clients do.
 func (w *World) pollLookups(d time.Duration) {
+	w.poll(d, func(key *pgmodel.Key) bool { return key.Query != nil })
+}
+
+func (w *World) poll(d time.Duration, wanted func(*pgmodel.Key) bool) {
 	until := w.Now() + d
 	w.Until(ms, func() bool {
-		if key := virtual.Pick(w.Loop, w.store.Keys...); key.Query != nil {
+		if key := virtual.Pick(w.Loop, w.store.Keys...); wanted(key) {
 			w.readOnce(w.pickNode(key), key, cache.Bounded, func(*request, cache.Answer) {})
 		}
 		return w.Now() >= until

@@ -30,12 +30,12 @@ func TestSnapshotsOfKeysThatMoveUnderLag(t *testing.T) {
 	keepsPromises(t, Scenario{"moves under lag", together(evicting(pgmodel.Quorum, pgmodel.Quorum)), movingUnderLag}, 20)
 }
 
-// These scenarios' own tests hold their needless alarms to a budget. Here those are only counted.
+// These scenarios' own tests hold their needless alarms to a budget. Here only those with no excuse fail.
 func TestSnapshotsThroughRestoresAndRarerFaults(t *testing.T) {
 	t.Parallel()
 	for _, s := range []Scenario{scouting, Promotions, dropping, changingCopies, disturbedUndoing, disturbedRestore, movingAddresses, migrating, RandomRestarts} {
 		t.Run(s.Name, func(t *testing.T) {
-			failures, total := sweep(s.WithSnapshots().tolerating(check.NoDoubt), *firstFlag, cmp.Or(*seedsFlag, 5), 10)
+			failures, total := sweep(s.WithSnapshots().tolerating(check.Unwatched), *firstFlag, cmp.Or(*seedsFlag, 5), 10)
 			for _, f := range failures {
 				t.Errorf("seed %d: %v", f.seed, f.Violation)
 			}
@@ -168,21 +168,27 @@ func TestHistoriesOfSnapshots(t *testing.T) {
 	}
 }
 
-// hotRows has rows written so many times a second while a client makes snapshots of them all. No node holds every row, and nothing fails.
-// Either eight rows have commits of their own, or four have one commit, of which the stream cannot carry the rows.
-func hotRows(large bool, rate int, counts func(SnapshotCounts)) Scenario {
+// hotRows has rows written 300 times a second while a client makes snapshots of them all. No node holds every row, and nothing fails.
+// Either eight rows have commits of their own, or four have one commit, which never changes their large values. No node has those at first.
+func hotRows(kind pgmodel.Kind, large bool, counts func(SnapshotCounts)) Scenario {
 	setup := func(*virtual.Loop) Setup {
-		return Setup{Shards: []pgmodel.Kind{pgmodel.Quorum}, Nodes: 6, Registered: true, Buckets: 4, Keys: 8, OriginLimit: 4000, StoreBytes: 1 << 20,
+		return Setup{Shards: []pgmodel.Kind{kind}, Nodes: 6, Registered: true, Buckets: 4, Keys: 8, OriginLimit: 4000, StoreBytes: 1 << 20,
 			Clients: 1, Think: time.Hour}
 	}
 	return Scenario{"hot rows", setup, func(w *World) {
 		w.pass(2 * second)
-		until, reader, keys, together := w.Now()+2*second, w.clients[0], w.store.Keys, 1
+		reader, keys, together := w.clients[0], w.store.Keys, 1
 		if large {
-			keys, together, w.store.Shards[0].LargeRows = keys[:4], 4, true
+			keys, together, w.store.LargeRows = keys[:4], 4, true
+			w.store.Shards[0].Primary.Write(keys, func(pgmodel.Receipt) {})
+			w.pass(200 * ms)
+			p := w.nodes[0].process
+			p.do(func() { p.cache.Drop(p.now(), 0, pgmodel.TableName) })
+			w.pass(second)
 		}
+		until := w.Now() + 2*second
 		for written := range slices.Chunk(keys, together) {
-			w.Until(second/time.Duration(rate)+w.Between(0, ms/10), func() bool {
+			w.Until(second/300+w.Between(0, ms/10), func() bool {
 				w.store.Shards[0].Primary.Write(written, func(pgmodel.Receipt) { w.counts.Writes++ })
 				return w.Now() >= until
 			})
@@ -199,15 +205,14 @@ func hotRows(large bool, rate int, counts func(SnapshotCounts)) Scenario {
 func TestNoSnapshotOfHotRowsIsRefused(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(6) {
-		// Large rows are filled one by one, so they agree only if their commits are further apart than their fills.
-		large, rate := seed%2 == 1, []int{300, 30}[seed%2]
-		s := hotRows(large, rate, func(c SnapshotCounts) {
+		large, kind := seed%2 == 1, []pgmodel.Kind{pgmodel.Quorum, pgmodel.Quorum, pgmodel.Solo}[seed/2]
+		s := hotRows(kind, large, func(c SnapshotCounts) {
 			t.Logf("seed %d, large %t: %+v", seed, large, c)
 			if c.Refused > 0 || c.Reread == 0 {
 				t.Errorf("seed %d: some must be read again, and none refused", seed)
 			}
 			// Each read goes to any holder here, so a key may take a round to be kept on each.
-			if !large && c.MostRounds > 16 {
+			if c.MostRounds > 16 {
 				t.Errorf("seed %d: rereads chase the rows", seed)
 			}
 		})

@@ -22,7 +22,7 @@ const (
 	Put Op = iota
 	// Delete says that there is no row any more.
 	Delete
-	// Invalidate says that the row changed, to something the stream does not carry.
+	// Invalidate says that the row changed, to something the stream does not carry whole: see HasOverlay.
 	Invalidate
 	// Edit carries, in place of a row, edits to an entry of a table that IsEdited: see package list.
 	Edit
@@ -57,7 +57,7 @@ type Commit struct {
 	XID XID
 	// Stamp is set by a stream, and not by a scout.
 	Stamp Stamp
-	// Changes are in the order written, so the last one for a key wins, unless it is an Edit.
+	// Changes are in the order written, so the last one for a key wins, unless it BuildsOnEntry.
 	Changes []Change `codec:"borrowable"`
 	// Filter, if set, has changed keys that are too many to list.
 	Filter Filter

@@ -15,7 +15,7 @@ const MaxKeys = 1024
 const maxRounds = 32
 
 // ErrUnsettled is why such a snapshot is refused.
-var ErrUnsettled = errors.New("the nodes did not show the snapshot's keys at one position; a shard may be failing over or moving keys")
+var ErrUnsettled = errors.New("the nodes did not show the snapshot's keys at one position; a shard may be failing over, moving keys or bypassed, or its stream may not carry rows that keep changing")
 
 // Ask is one key's read in a round.
 type Ask struct {

@@ -81,18 +81,27 @@ func NewEncoder(columns []Column) *Encoder {
 	return e
 }
 
+// LeftOut is the place of a column that Encode is to skip.
+const LeftOut = -1
+
 // Encode returns a new JSON object for a row. Column i is values[at[i]], and nil is NULL.
 // The object's memory is added to kept. If there is no room for the work, the error is room.ErrFull.
 func (e *Encoder) Encode(values [][]byte, at []int, kept *room.Room) ([]byte, error) {
 	size := e.overhead
 	for _, i := range at {
-		size += len(values[i])
+		if i != LeftOut {
+			size += len(values[i])
+		}
 	}
 	before, w := kept.Bytes(), writer{room: kept}
 	w.out = w.allocate(min(size, origin.MaxRowBytes))
 	w.put('{')
-	for i := 0; i < len(e.columns) && w.err == nil; i++ {
-		w.putLabel(i, e.columns[i].Name)
+	for i, written := 0, 0; i < len(e.columns) && w.err == nil; i++ {
+		if at[i] == LeftOut {
+			continue
+		}
+		w.putLabel(written, e.columns[i].Name)
+		written++
 		if w.putValue(&e.columns[i].Type, item{text: values[at[i]]}); w.err != nil {
 			w.err = fmt.Errorf("column %q: %w", e.columns[i].Name, w.err)
 		}

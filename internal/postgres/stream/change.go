@@ -62,7 +62,8 @@ func (d *decoder) change(kind byte, m *cursor) error {
 			t.giveUp(b.table, err.Error())
 			continue
 		}
-		d.add(b, gone, written, nested || b.row == nil)
+		keepsKey := kind == kindUpdate && (!hasOld || gone.Key == written.Key)
+		d.add(b, gone, written, nested || b.row == nil, keepsKey)
 	}
 	return nil
 }
@@ -76,7 +77,7 @@ func (b *binding) blame(err error) error {
 }
 
 // add records the changes to the entries of a row's old and new key, either of which may be zero.
-func (d *decoder) add(b *binding, gone, written origin.Change, keysOnly bool) {
+func (d *decoder) add(b *binding, gone, written origin.Change, keysOnly, keepsKey bool) {
 	replaced := gone.Key == written.Key && b.replaces(d.oldRow, d.newRow) || written.Key != "" && flaw.On(flaw.OldValue)
 	if gone.Key != "" && !replaced {
 		if !keysOnly {
@@ -88,7 +89,7 @@ func (d *decoder) add(b *binding, gone, written origin.Change, keysOnly bool) {
 		return
 	}
 	if !keysOnly {
-		written.Op, written.Row = d.arriving(b, d.newRow)
+		written.Op, written.Row = d.arriving(b, d.newRow, keepsKey)
 	}
 	d.current.Add(written)
 }

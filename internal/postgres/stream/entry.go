@@ -7,6 +7,7 @@ import (
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/list"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres/row"
 )
 
 // leaving says what becomes of the entry of a row's key, now that the row is not in it.
@@ -19,14 +20,16 @@ func (d *decoder) leaving(b *binding, row tuple) (origin.Op, []byte) {
 
 // arriving says what becomes of the entry of a new row's key. That is named even if the row fails where:
 // the old row may have met it unseen, and an enum's label may be renamed to one that does before the commit.
-func (d *decoder) arriving(b *binding, row tuple) (origin.Op, []byte) {
+func (d *decoder) arriving(b *binding, row tuple, keepsKey bool) (origin.Op, []byte) {
 	switch {
 	case row.lacksAny(b.where):
 		return origin.Invalidate, nil
 	case !b.selects(row):
 		return d.leaving(b, row)
-	case !d.current.WantsRows(), row.lacksAny(b.row) && !flaw.On(flaw.PartialRow):
+	case !d.current.WantsRows():
 		return origin.Invalidate, nil
+	case row.lacksAny(b.row) && !flaw.On(flaw.PartialRow):
+		return origin.Invalidate, d.overlay(b, row, keepsKey)
 	}
 	encoded, err := b.table.encoder.Encode(d.textsOf(row), b.row, &d.room)
 	switch {
@@ -36,6 +39,23 @@ func (d *decoder) arriving(b *binding, row tuple) (origin.Op, []byte) {
 		return d.edit(b, row, encoded)
 	}
 	return origin.Put, encoded
+}
+
+// overlay returns a row without the values that its update left unchanged, or nil unless the key's entry is sure to be of the same row.
+func (d *decoder) overlay(b *binding, updated tuple, keepsKey bool) []byte {
+	if !keepsKey || b.table.IsLookup() {
+		return nil
+	}
+	places := slices.Clone(b.row)
+	for column, at := range places {
+		if updated.at(at).presence == unchanged {
+			places[column] = row.LeftOut
+		} else if updated.lacks(at) {
+			return nil
+		}
+	}
+	encoded, _ := b.table.encoder.Encode(d.textsOf(updated), places, &d.room) // After an error there is none, and a fill reads the row.
+	return encoded
 }
 
 // edit puts a row in its entry, or with no JSON takes it out.

@@ -61,7 +61,7 @@ func TestARowThatTheStreamDoesNotCarryWholeIsInvalidated(t *testing.T) {
 	body := strings.Repeat("x", 100_000)
 
 	r.expect("INSERT INTO trips VALUES (1, 1, repeat('x', 100000))", `put trips:1 {"id":1,"n":1,"body":"`+body+`"}`, `put small:1 {"n":1}`)
-	r.expect("UPDATE trips SET n = 2", "invalidate trips:1", `put small:1 {"n":2}`)
+	r.expect("UPDATE trips SET n = 2", `invalidate trips:1 {"id":1,"n":2}`, `put small:1 {"n":2}`)
 	r.expect("UPDATE trips SET id = 2", "delete trips:1", "invalidate trips:2", "delete small:1", `put small:2 {"n":2}`)
 	r.expect("ALTER TABLE trips REPLICA IDENTITY FULL")
 	r.expect("UPDATE trips SET n = 3", `put trips:2 {"id":2,"n":3,"body":"`+body+`"}`, `put small:2 {"n":3}`)

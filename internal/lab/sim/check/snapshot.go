@@ -15,7 +15,7 @@ import (
 
 // missedCause returns a version that a causal read's session had, and one that came with or before it and that v is a step back from.
 // What a failover has undone, if only for a while, is owed to nobody.
-// A primary shows concurrent commits in any order, so an earlier one in its log is owed only once it has been acknowledged.
+// A primary shows concurrent commits in any order, so an earlier one in its log is owed only once a query could see it.
 func (c *Checker) missedCause(read Read, v *pgmodel.Version) (seen, owed *pgmodel.Version) {
 	if !read.Causal || !read.bindsSession() {
 		return nil, nil
@@ -29,7 +29,7 @@ func (c *Checker) missedCause(read Read, v *pgmodel.Version) (seen, owed *pgmode
 		if owed == nil || v.Follows(owed) {
 			continue
 		}
-		for owed != nil && owed.Record != r && !c.acknowledgedBefore(owed, read.Began) {
+		for owed != nil && owed.Record != r && !c.shownBefore(owed, read.Began) {
 			owed = owed.Previous
 		}
 		if owed != nil && !owed.Record.Lost && !v.Follows(owed) {
@@ -39,7 +39,10 @@ func (c *Checker) missedCause(read Read, v *pgmodel.Version) (seen, owed *pgmode
 	return nil, nil
 }
 
-func (c *Checker) acknowledgedBefore(v *pgmodel.Version, at virtual.Time) bool {
+func (c *Checker) shownBefore(v *pgmodel.Version, at virtual.Time) bool {
+	if shown := v.Record.Shown; shown != 0 && shown < at {
+		return true
+	}
 	return slices.ContainsFunc(c.acknowledged[v.Key], func(m moment) bool { return m.version == v && m.at < at })
 }
 

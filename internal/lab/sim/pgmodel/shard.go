@@ -51,8 +51,6 @@ type Shard struct {
 	Restarts int
 	// Huge makes some transactions so large that they name their keys by a filter.
 	Huge bool
-	// LargeRows has every write leave an out-of-line value unchanged, so that the stream carries no row.
-	LargeRows bool
 	// SlowWriters is how many tickets at a time may stall between reading a position and storing it.
 	SlowWriters int
 	// ListedAlone is while some node may know of only one member.

@@ -44,6 +44,9 @@ type Store struct {
 	Tables []keyspace.Table
 	// Confirming has the operator follow each take with freshet.confirm.
 	Confirming bool
+	// LargeRows gives later versions a body that is stored out of line. BodyChanges is the share of writes that set it.
+	LargeRows   bool
+	BodyChanges float64
 
 	loop     *virtual.Loop
 	observer Observer
@@ -82,6 +85,8 @@ type Version struct {
 	// Previous is the version that this one overwrote.
 	Previous *Version
 	Record   *Record
+	// body is the Number of the version that set the row's large value, or zero if it has none.
+	body int
 
 	trip
 }
@@ -90,6 +95,8 @@ type Version struct {
 func (v *Version) Row() []byte {
 	if v.Absent {
 		return nil
+	} else if v.body != 0 {
+		return largeRow(v.Number, v.body)
 	}
 	const padding = "                                        "
 	row := strconv.AppendInt(make([]byte, 0, 48), int64(v.Number), 10)
@@ -118,6 +125,8 @@ type Record struct {
 	// Replicated says that a replica which the primary may wait for has received it at some time, and Copied that any has.
 	Replicated, Copied bool
 	Acknowledged       bool
+	// Shown is when the primary that wrote a commit let queries see it, acknowledged or not, or zero.
+	Shown virtual.Time
 
 	kind recordKind
 	// interrupts is where it begins, if a server wrote it as it stopped, recovered or was promoted. Otherwise it is zero.
@@ -262,7 +271,8 @@ func (s *Store) Owner(key *Key) *Shard { return s.owners[key.Bucket] }
 
 // VersionOf finds the version that a row spells out, or nil.
 func (s *Store) VersionOf(row []byte) *Version {
-	number, err := strconv.Atoi(string(bytes.TrimSpace(row)))
+	digits, _, _ := bytes.Cut(bytes.TrimPrefix(row, []byte(largeRowStart)), []byte(","))
+	number, err := strconv.Atoi(string(bytes.TrimSpace(digits)))
 	if err != nil || number < 0 || number >= len(s.versions) || !bytes.Equal(s.versions[number].Row(), row) {
 		return nil
 	}
@@ -275,6 +285,9 @@ func (s *Store) newKey(id int) *Key {
 
 func (s *Store) newVersion(key *Key, previous *Version, record *Record, absent bool) *Version {
 	v := &Version{Key: key, Number: len(s.versions), Absent: absent, Previous: previous, Record: record}
+	if s.LargeRows && !absent {
+		s.setBody(v)
+	}
 	s.versions, key.Versions, record.Versions = append(s.versions, v), append(key.Versions, v), append(record.Versions, v)
 	return v
 }

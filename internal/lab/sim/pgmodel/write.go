@@ -147,9 +147,6 @@ func (m *Member) change(keys []*Key, others []origin.Change, checked contents) *
 		}
 		r.Changes, r.Filter = nil, origin.NewFilter(hashes)
 	}
-	if m.shard.LargeRows {
-		r.Commit = r.KeysOnly()
-	}
 	r.after = before.with(r.Versions)
 	store.noteResults(r)
 	return r
@@ -157,10 +154,13 @@ func (m *Member) change(keys []*Key, others []origin.Change, checked contents) *
 
 // appendChanges appends what a stream says of a version.
 func (s *Store) appendChanges(changes []origin.Change, v *Version) []origin.Change {
+	if v.body != 0 {
+		return s.appendLargeChanges(changes, v)
+	}
 	c, old := change(v), v.Previous.tuple()
 	partial := c.Op == origin.Put && s.loop.Chance(0.15)
 	if partial {
-		c.Op, c.Row = origin.Invalidate, nil // an unchanged out-of-line value
+		c.Op, c.Row = origin.Invalidate, nil // a row that the stream could not encode
 	}
 	if s.loop.Chance(0.05) {
 		// The transaction wrote the key twice, and the first value was never visible.
@@ -257,6 +257,7 @@ func (m *Member) finish(c *commit) {
 	m.waiting = slices.DeleteFunc(m.waiting, func(other *commit) bool { return other == c })
 	m.decode()
 	r := c.record
+	r.Shown = m.loop.Now()
 	if m.beside {
 		m.shard.store.observer.WroteBeside(m)
 	}
@@ -280,7 +281,12 @@ func (m *Member) finish(c *commit) {
 // CancelWaits shows the commits that wait for a replica. They do not count as acknowledged.
 func (m *Member) CancelWaits() {
 	if m.writable() {
-		m.waiting = slices.DeleteFunc(m.waiting, func(c *commit) bool { return !c.finishing })
+		m.waiting = slices.DeleteFunc(m.waiting, func(c *commit) bool {
+			if !c.finishing {
+				c.record.Shown = m.loop.Now()
+			}
+			return !c.finishing
+		})
 		m.decode()
 	}
 }
