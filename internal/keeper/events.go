@@ -45,6 +45,7 @@ func (k *Keeper) Probed(now clock.Instant, member int, sample origin.Sample) {
 func (k *Keeper) ProbeFailed(now clock.Instant, member int, err error) {
 	k.prober.ProbeFailed(now, member, err)
 	k.guard.Disconnected(now, member)
+	k.guard.Recheck()
 }
 
 // ProbeOverdue says that a probe has been out for long, and may yet be answered.

@@ -159,6 +159,7 @@ func (pr *Prober) ProbeFailed(now clock.Instant, member int, err error) {
 	p := &pr.members[member]
 	p.inFlight, p.err = false, err
 	p.address.probeFailed(err)
+	pr.ledger.ProbeFailed(now, p.sent, member)
 	pr.noteSilence(now, member)
 	pr.ledger.OutOfReach(now, member)
 }

@@ -92,6 +92,13 @@ func (pr *Prober) probeDue(now clock.Instant, member int, needs Needs) clock.Ins
 	}
 	// Regular probes leave together, so that a proof is as new as its newest part.
 	regular := p.sent.Next(Interval)
+	answered := p.sent
+	if p.err != nil {
+		answered = 0
+	}
+	if pr.ledger.Continuity.OwnedAwaits(member, answered) {
+		return min(regular, p.sent.Add(UrgentGap))
+	}
 	if p.err != nil || (out && !pr.ledger.Durability.Quorum()) { // Only a quorum's proof can use a marked member's answer.
 		return regular
 	}

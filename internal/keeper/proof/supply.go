@@ -25,6 +25,8 @@ type supply struct {
 	connectedAt, gainedAt clock.Instant
 	// unsourced is where its log begins to be of unknown origin, or zero.
 	unsourced wal.LSN
+	// endedAt is when it showed more log and no receiver, until the primary has been asked since: see owned.go.
+	endedAt clock.Instant
 }
 
 // learnSupply takes a member's answer, before that replaces the last. It had all that log by gainedBy.
@@ -32,6 +34,9 @@ func (m *Member) learnSupply(received, gainedBy clock.Instant, next *origin.Samp
 	s := &m.supply
 	if next.Receiver != 0 && next.Receiver != m.Receiver {
 		s.connectedAt = received
+	}
+	if next.Receiver == 0 && next.Held > m.Held {
+		s.endedAt = received
 	}
 	switch {
 	case m.Primary || min(next.Held, next.History.Shared(m.History)) <= m.Held:

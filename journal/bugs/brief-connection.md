@@ -1,0 +1,25 @@
+# brief-connection: A row of a restarted primary was given in the old run's name
+
+## Found by
+The simulator: one of 1,500 new seeds of the watches' test, and then seed 369 of `TestRandomFaultsWhileScouting`.
+
+## How it showed
+1. The primary crashes, and is up again within 10 ms.
+2. A replica connects to it, takes a commit, and is cut off, all between two probes.
+3. The keeper finds more log and no receiver, as after any crash, and takes that for the old run's last.
+
+A reader's token named the old run at a position past its end. The session got a needless `LOST` once the new run had answered.
+
+The same label could hide a loss only if the new run were a restore, and the old log then came back before a keeper had met it. A replica's gain is trusted for just 1 s after its connection was last accounted for, which is taken to be too short for a restore.
+
+## Fix
+Such log counts as the old run's once the primary has been asked since, and has answered as that run or failed again. One failure shows only that the old session has ended. The probe leaves at once, and the wait ends after 0.3 s in any case.
+
+## Cost
+After a crash, the last commits and the fills that show them wait for one or two refused connections. If those hang, and the replicas have lost their connections all the same, they wait 0.3 s.
+
+## What remains
+A new run that keepers cannot reach still gives the needless alarm. They cannot tell it from a dead primary, whose last commits must be served.
+
+## Test
+`TestARestartWhoseReplicasConnectOnlyBrieflyLosesNothing` failed in 26 of 100 seeds.
