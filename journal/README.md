@@ -104,6 +104,7 @@ ones are in [docs/performance.md](../docs/performance.md).
 | [node-cpu](node-cpu.md) | Where does a node's CPU time go? |
 | [network-loop](network-loop.md) | How does a node wait for its sockets? |
 | [hit-path](hit-path.md) | What does a hit cost, and how low can it go? |
+| [hit-tail](hit-tail.md) | Why does a hit wait beside a heavy feed? |
 | [unhurried-hits](unhurried-hits.md) | What does a hit cost when nothing is saturated? |
 | [reads-that-wait](reads-that-wait.md) | Where does a miss spend its time? |
 | [calm-refusals](calm-refusals.md) | Why were reads refused with no fault, and permits left unused? |

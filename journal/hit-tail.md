@@ -2,10 +2,10 @@
 
 **Problem.** Hits have [loops of their own](hit-loops.md), yet in the [tenfold rig](tenfold.md) their p99 was 20 to 140 ms, against a target of 1. Nobody knew what they waited for.
 
-**Choice.** Each loop of clients adds a processor to `GOMAXPROCS` and keeps it, and asks the kernel for a short time slice. Other work takes turns at the cores that are left. The keepers' logs lie in blocks, so the collector ends sooner.
-**The target was not reached, and this machine cannot show whether it can be.**
+**Choice.** The keepers' logs lie in blocks, so the collector ends sooner. Giving each loop of clients a processor of its own was built, and [dropped](#on-an-idle-machine): aac90d6f, 0f3e808f and ef27eea6 have it.
+**The target was not reached.**
 
-All runs are of half the rig, on a machine with a load average of 70 to 130 on 32 cores. The rig had a higher priority than the other work.
+The first runs are of half the rig, on a machine with a load average of 70 to 130 on 32 cores. The rig had a higher priority than the other work.
 
     tenfold -cores 7 -threads 2 -nodes 10 -shards 320 -rows 1500000 -changes 200000 -misses 50000 -reads 500000 -stages reads
 
@@ -30,13 +30,13 @@ The roofline is a wake-up and a batch, about 50 µs. It needs a processor and a 
 
 | Option | Its own gain | Verdict |
 | --- | --- | --- |
-| **A loop brings a processor** | Runnable 1 to 2% of the time. In three pairs the p50 went from 91, 193 and 175 µs to 67, 58 and 89, and the p99 from 5.6, 6.7 and 15 ms to 5.2, 6.4 and 9.3. | Kept. It cost 4 to 20% more CPU time in those pairs, probably since a loop that wakes at once finds fewer batches waiting. |
+| **A loop brings a processor** | Runnable 1 to 2% of the time. In three pairs the p50 went from 91, 193 and 175 µs to 67, 58 and 89, and the p99 from 5.6, 6.7 and 15 ms to 5.2, 6.4 and 9.3. | Kept at first. It cost 4 to 20% more CPU time in those pairs, probably since a loop that wakes at once finds fewer batches waiting. |
 | Loops keep their processors, and add none | Clear p99 5.6 and 6.1 ms, against 4.1 and 3.7 | Not kept. A loop must yield every 7 ms, and then queues again. The feed would also be short of cores. |
 | They add one between them | 4.1 and 2.9 ms, in the same rounds | Not kept, for the second reason |
-| **The bell is rung with the loop's lock free** | A loop had woken only to wait for that lock 50 times a second. Not timed alone. | Kept |
-| **A slice of 300 µs** (`sched_setattr`) | Long waits for a core came to 1.4 s for 2.1, in one pair. The p99 fell in seven pairs of ten, and rose in three. | Kept, on weak evidence. It needs Linux 6.12 and no privilege. |
+| **The bell is rung with the loop's lock free** | A loop had woken only to wait for that lock 50 times a second. Not timed alone. | Dropped with the first |
+| **A slice of 300 µs** (`sched_setattr`) | Long waits for a core came to 1.4 s for 2.1, in one pair. The p99 fell in seven pairs of ten, and rose in three. | Kept at first, on weak evidence. It needs Linux 6.12 and no privilege. |
 | **Logs in blocks** | Marking takes 50 ms for 74 to 125, and the collector 0.05 cores for 0.12. 20,000 commits are under 5,000 objects, and not 60,000. | Kept. Each small row is copied once more. |
-| **Work that has left the loop takes turns,** so that cores stay free | The clear p99 fell in seven pairs of eleven. Misses waited longer in eight, at worst 11.5 ms for 2.5. | Kept for nodes of over four cores, since the added processors would otherwise overfill them. A wait of 30 ms lifts the bound for a second. No cold start was timed with it. |
+| **Work that has left the loop takes turns,** so that cores stay free | The clear p99 fell in seven pairs of eleven. Misses waited longer in eight, at worst 11.5 ms for 2.5. | Kept at first for nodes of over four cores, since the added processors would otherwise overfill them. A wait of 30 ms lifts the bound for a second. No cold start was timed with it. |
 
 These are the four rounds in which the machine was calmest, so that the clients were under 0.1 ms late. The last two columns also have the blocks and the slice.
 
@@ -55,7 +55,22 @@ With own processors it was 3 to 10, but for one run of 27.
 A loop that read its own `schedstat` after each round found that **four fifths or more of its long delays were waits for a core.** Its own work and locks were 1 to 2%, and the rest came with a change of thread.
 Yet the node's threads ran on all seven cores at once for under 1% of the time. So other programs had those cores, and the kernel finds no idle one for a thread that wakes.
 
-The collector also fills every core for about 1% of the time. The full rig needs 32 idle cores, and was not run.
+The collector also fills every core for about 1% of the time.
+
+## On an idle machine
+
+de3c3172 has all of the above, and was run in turn with itself less those three commits, on 32 idle cores. The rig was whole: `tenfold -cores 8 -threads 4 -partners -stages reads`.
+The cold start is `forty-apps.yaml --apps 40` on 16 cores, at twelve times the origin limit.
+
+| | Own processors | Without |
+| --- | --- | --- |
+| Hits' p50, ms | 1.3, 1.6, 1.5 | Collapsed, 0.55, 0.55 |
+| Hits' p99, ms | 29, 42, 48 | Collapsed, 15, 21 |
+| Cores | 7.2, 7.2, 7.3 | 7.7, 7.5, 7.7 |
+| Seconds of the cold start with refusals | 6, 7, 7 | 8, 4, 4 |
+
+So the design lost on both, and it had also ended Go's following of a container's CPU limit. The run that collapsed fell 6 s behind the feed and absorbed 13%. It was the machine's first, and its cold start was slow too,
+so we suspect memory that the host had yet to back. But it shows that **this load leaves a node of eight such cores no room:** it takes 7.5 of them, where the target is 5, and that is why hits wait.
 
 ## Wrong guesses
 

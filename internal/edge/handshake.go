@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"github.com/freshet/freshet/internal/reactor"
 )
 
 // turns lets a few TLS handshakes compute at a time, so that thousands cannot keep the processors
@@ -33,7 +31,7 @@ type turnWaiter struct {
 // take reports whether it got a turn in time. The caller must then pass it on.
 func (t *turns) take(patience time.Duration) bool {
 	t.mu.Lock()
-	if t.taken < reactor.Processors()/2+1 {
+	if t.taken < runtime.GOMAXPROCS(0)/2+1 {
 		t.taken++
 		t.mu.Unlock()
 		runtime.Gosched() // lets the hellos that came with this one queue up

@@ -3,11 +3,10 @@ package edge
 import (
 	"crypto/tls"
 	"net"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/freshet/freshet/internal/reactor"
 )
 
 func (t *turns) takeAll() (count int) {
@@ -25,7 +24,7 @@ func (t *turns) queued() int {
 
 func TestTheNewestHandshakeGoesFirstAndSomeProcessorsStayFree(t *testing.T) {
 	h, all, order := newHarness(t, Options{}), new(turns), make(chan int)
-	if taken := all.takeAll(); taken > reactor.Processors()/2+1 {
+	if taken := all.takeAll(); taken > runtime.GOMAXPROCS(0)/2+1 {
 		t.Errorf("%d handshakes compute at once", taken)
 	}
 	for i := range 3 {

@@ -49,7 +49,8 @@ type loop struct {
 	wasBusy time.Duration
 }
 
-// newLoops leaves one core to the node's loop and one to its goroutines. If no other is left, clients share the node's loop.
+// newLoops leaves one processor to the node's loop and one to its goroutines, since a loop keeps its processor during
+// a short sleep. If no other is left, clients share the node's loop.
 func newLoops(home *reactor.Loop, processors int) *loops {
 	spare := processors - 2
 	if spare < 1 && home != nil {
@@ -102,7 +103,7 @@ func (p *loops) next() *loop {
 
 func (p *loops) activate(count int) error {
 	for len(p.started) < count {
-		l, err := reactor.StartReserved(lingerTime)
+		l, err := reactor.StartLingering(lingerTime)
 		if err != nil {
 			return err
 		}

@@ -22,6 +22,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -174,7 +175,7 @@ func New(options Options) *Server {
 		options:   options,
 		commands:  commandTable(),
 		wallClock: time.Now,
-		loops:     newLoops(options.Loop, reactor.Processors()),
+		loops:     newLoops(options.Loop, runtime.GOMAXPROCS(0)),
 		links:     make(map[*connection]link),
 		passwords: make(map[*connection]string),
 	}

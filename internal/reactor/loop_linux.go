@@ -35,21 +35,19 @@ func readClock() instant { return time.Since(processStart) }
 // where they say otherwise.
 type Loop struct {
 	*poller
-	// processors is how many the process has, besides those that are reserved.
+	// processors is how many the process has.
 	processors int32
-	// reserved says that the loop has brought a processor of its own.
-	reserved bool
-	linger   time.Duration
-	done     chan struct{}
+	linger     time.Duration
+	done       chan struct{}
 	// busy adds up the time spent awake.
 	busy atomic.Int64
 	// swampedUntil is an instant.
 	swampedUntil atomic.Int64
+	// hasTasks is set by the first Run.
+	hasTasks atomic.Bool
 
 	// Only the loop's goroutine touches these.
 	woke, yielded instant
-	// hasty is the thread that it last asked the kernel to hasten.
-	hasty thread
 	// The last long round ended at lastLong, and took lastLength.
 	lastLong   instant
 	lastLength time.Duration
@@ -63,24 +61,18 @@ type Loop struct {
 	// wakeBy is when a sleeping loop will look at its timers, and zero while it is awake.
 	wakeBy  instant
 	closing bool
-	// ringing keeps the bell open for those who have let go of the lock to ring it.
-	ringing sync.WaitGroup
 }
 
 // Start returns a running loop, which must be closed.
-func Start() (*Loop, error) { return start(&Loop{linger: longestNap}) }
+func Start() (*Loop, error) { return StartLingering(longestNap) }
 
-// StartReserved is Start for a loop that must not queue behind goroutines. It brings a processor of its own, and
-// lends that to the runtime only when it has been idle for as long as linger.
-func StartReserved(linger time.Duration) (*Loop, error) {
-	return start(&Loop{linger: linger, reserved: true})
-}
-
-func start(l *Loop) (_ *Loop, err error) {
-	if l.poller, err = newPoller(l.reserved); err != nil {
+// StartLingering is Start for a loop that gives its processor back to the runtime only when it has been idle for so long.
+func StartLingering(linger time.Duration) (*Loop, error) {
+	p, err := newPoller()
+	if err != nil {
 		return nil, err
 	}
-	l.processors, l.done, l.woke = int32(Processors()), make(chan struct{}), readClock()
+	l := &Loop{poller: p, linger: linger, processors: int32(runtime.GOMAXPROCS(0)), done: make(chan struct{}), woke: readClock()}
 	go l.run()
 	return l, nil
 }
@@ -89,15 +81,17 @@ func start(l *Loop) (_ *Loop, err error) {
 func (l *Loop) Close() {
 	l.mu.Lock()
 	l.closing = true
-	l.unlockAndInterrupt()
+	l.interrupt()
+	l.mu.Unlock()
 	<-l.done
 }
 
 // Post has the loop call job soon. Jobs run in the order posted.
 func (l *Loop) Post(job func()) {
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.posted = append(l.posted, job)
-	l.unlockAndInterrupt()
+	l.interrupt()
 }
 
 // Soon is Post for a job that may run anywhere. It gets a goroutine of its own while the loop is swamped.
@@ -120,8 +114,6 @@ func (l *Loop) Do(job func()) {
 
 // runAside runs a job that a swamped loop has let go. If that would have made a long round, the loop stays swamped.
 func (l *Loop) runAside(job func()) {
-	offLoop.take()
-	defer offLoop.give()
 	began := readClock()
 	job()
 	if now := readClock(); now-began >= longRound {
@@ -133,6 +125,9 @@ func (l *Loop) runAside(job func()) {
 func (l *Loop) relieve(now instant, length time.Duration) {
 	until := int64(now + reliefTime + min(2*length, longestRelief))
 	l.swampedUntil.Store(max(until, l.swampedUntil.Load()))
+	if l.hasTasks.Load() {
+		anySwampedUntil.Store(max(until, anySwampedUntil.Load()))
+	}
 }
 
 // Asleep reports whether a Post would have to wake the loop's thread.
@@ -148,29 +143,34 @@ func (l *Loop) Busy() time.Duration { return time.Duration(l.busy.Load()) }
 // Swamped reports whether a round has lately been long.
 func (l *Loop) Swamped() bool { return readClock() < instant(l.swampedUntil.Load()) }
 
-// unlockAndInterrupt ends the loop's sleep. The lock goes first, or the loop would often wake only to wait for it.
-func (l *Loop) unlockAndInterrupt() {
-	if l.wakeBy == 0 {
-		l.mu.Unlock()
-		return
+// unparked counts the process's loops that have a processor, awake or asleep.
+var unparked atomic.Int32
+
+// anySwampedUntil is the last swampedUntil of any loop that has tasks to let go.
+var anySwampedUntil atomic.Int64
+
+// crowded reports whether the loops have every processor.
+func (l *Loop) crowded() bool { return unparked.Load() >= l.processors }
+
+// processorWanted reports whether the loop must not sleep on its processor. The tasks that a swamped loop has
+// let go are dozens of goroutines, and would queue for the few that no loop holds. See journal/real-size.md.
+func (l *Loop) processorWanted(now instant) bool {
+	return l.crowded() || now < instant(anySwampedUntil.Load())
+}
+
+// interrupt ends the loop's sleep. The caller holds the lock.
+func (l *Loop) interrupt() {
+	if l.wakeBy != 0 {
+		l.wakeBy = 0
+		l.ring()
 	}
-	l.wakeBy = 0
-	l.ringing.Add(1)
-	l.mu.Unlock()
-	l.ring()
-	l.ringing.Done()
 }
 
 func (l *Loop) run() {
 	defer close(l.done)
 	defer l.close()
-	defer l.ringing.Wait()
-	if l.reserved {
-		go l.reserveUntilDone()
-		defer l.moveHaste(0)
-	}
-	l.countUnparked(1)
-	defer l.countUnparked(-1)
+	unparked.Add(1)
+	defer unparked.Add(-1)
 	for idle := l.linger; ; {
 		now := readClock()
 		l.endRound(now)
@@ -198,14 +198,13 @@ func (l *Loop) run() {
 
 // sleepParked is sleep without the processor. A busy loop finds that it need not sleep at all.
 func (l *Loop) sleepParked(timeout time.Duration) readiness {
-	if ready := l.sleep(0); ready != (readiness{}) {
+	if ready := l.sleep(0); len(l.clients.ready) > 0 {
 		return ready
 	}
-	l.countUnparked(-1)
+	unparked.Add(-1)
 	l.park(timeout)
-	l.countUnparked(1)
+	unparked.Add(1)
 	l.yielded = readClock()
-	l.hasten()
 	return l.sleep(0)
 }
 
@@ -293,6 +292,5 @@ func (l *Loop) yield() {
 	if l.woke-l.yielded > interval {
 		l.yielded = l.woke
 		runtime.Gosched()
-		l.hasten()
 	}
 }

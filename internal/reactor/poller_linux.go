@@ -55,10 +55,8 @@ func (e *epoll) wait(timeout time.Duration) {
 // and then muted, because nesting makes the kernel visit every socket within.
 type poller struct {
 	gate, clients, tasks epoll
-	// bell is an eventfd by which other goroutines end a sleep. It is watched for edges, and so need not be read.
-	bell int
-	// belfry is the instance that has the bell.
-	belfry   *epoll
+	// bell is an eventfd among the clients, by which other goroutines end a sleep.
+	bell     int
 	gateFile *os.File
 	handlers map[int32]func(Events)
 
@@ -66,8 +64,7 @@ type poller struct {
 	sockets   map[int32]*socket
 }
 
-// newPoller puts the bell among the tasks, unless the loop is for clients alone.
-func newPoller(forClients bool) (*poller, error) {
+func newPoller() (*poller, error) {
 	p := &poller{handlers: map[int32]func(Events){}, sockets: map[int32]*socket{}}
 	var errs [4]error
 	p.gate.fd, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
@@ -75,11 +72,8 @@ func newPoller(forClients bool) (*poller, error) {
 	p.tasks.fd, errs[2] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.bell, errs[3] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	err := errors.Join(errs[:]...)
-	if p.belfry = &p.tasks; forClients {
-		p.belfry = &p.clients
-	}
 	if err == nil {
-		err = errors.Join(p.belfry.control(unix.EPOLL_CTL_ADD, p.bell, Readable|unix.EPOLLET),
+		err = errors.Join(p.clients.control(unix.EPOLL_CTL_ADD, p.bell, Readable),
 			p.clients.control(unix.EPOLL_CTL_ADD, p.tasks.fd, Readable), p.gate.control(unix.EPOLL_CTL_ADD, p.clients.fd, 0),
 			unix.SetNonblock(p.gate.fd, true))
 	}
@@ -136,29 +130,23 @@ func (p *poller) park(timeout time.Duration) {
 }
 
 // readiness says which kinds of socket have events.
-type readiness struct{ clients, tasks, bell bool }
+type readiness struct{ clients, tasks bool }
 
-// sleep waits in the kernel, and collects the events of both kinds. A loop with no client needs one call for that.
+// sleep waits in the kernel.
 func (p *poller) sleep(timeout time.Duration) (ready readiness) {
-	if len(p.handlers) == 0 && p.belfry == &p.tasks {
-		p.tasks.wait(timeout)
-		return readiness{tasks: len(p.tasks.ready) > 0}
-	}
 	p.clients.wait(timeout)
 	// Tasks do not queue behind a crowd of clients.
 	ready.tasks = len(p.clients.ready) == len(p.clients.events)
 	for _, event := range p.clients.ready {
 		switch int(event.Fd) {
 		case p.bell:
-			ready.bell = true
+			var count [8]byte
+			_, _ = transfer(unix.SYS_READ, p.bell, count[:], 0)
 		case p.tasks.fd:
 			ready.tasks = true
 		default:
 			ready.clients = true
 		}
-	}
-	if ready.tasks {
-		p.tasks.poll()
 	}
 	return ready
 }
@@ -172,6 +160,7 @@ func (p *poller) serveClients() {
 }
 
 func (p *poller) serveTasks() {
+	p.tasks.poll()
 	for _, event := range p.tasks.ready {
 		p.socketsMu.Lock()
 		s := p.sockets[event.Fd]

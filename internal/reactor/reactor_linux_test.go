@@ -274,7 +274,7 @@ func TestTasksAreServedWhileClientsAreBusyAndAfter(t *testing.T) {
 }
 
 func TestIdleClientsDoNotMakeAParkDearer(t *testing.T) {
-	p, err := newPoller(false)
+	p, err := newPoller()
 	check(t, err)
 	defer p.close()
 	p.ring()

@@ -113,7 +113,6 @@ func (s *socket) Read(p []byte) (int, error) {
 		} else if s.task.loop.Swamped() {
 			s.task.Leave()
 			s.block(unix.POLLIN, left)
-			s.task.takeTurn()
 			s.pending.Store(true)
 		} else if err := s.await(left); err != nil {
 			return 0, err
@@ -129,7 +128,6 @@ func (s *socket) received(n int, full bool) {
 	if s.unrested += n; s.unrested >= backlogBytes {
 		s.pending.Store(true)
 		s.task.Leave()
-		s.task.takeTurn()
 	}
 }
 

@@ -19,8 +19,6 @@ type Task struct {
 	// onLoop says who runs the task. The loop gives it back through handBack.
 	onLoop   bool
 	handBack chan pause
-	// hasTurn says that it holds one of offLoop's.
-	hasTurn bool
 }
 
 // pause is why a task stopped running.
@@ -41,11 +39,11 @@ const (
 
 // Run runs work as a task, and returns when it has.
 func (l *Loop) Run(work func(*Task)) {
+	l.hasTasks.Store(true)
 	t := &Task{loop: l, handBack: make(chan pause, 1)}
 	t.resume, t.timer = t.runOnLoop, l.NewTimer(t.wakeOnLoop)
 	t.next, _ = iter.Pull(func(yield func(pause) bool) {
 		t.yield = yield
-		defer t.giveTurn()
 		work(t)
 	})
 	for {
@@ -108,16 +106,13 @@ func (t *Task) wakeOnLoop() {
 
 // Wait returns after a Wake or the timeout, and sometimes for no reason.
 func (t *Task) Wait(timeout time.Duration) {
-	t.giveTurn()
 	t.timer.Reset(timeout)
 	t.yield(waiting)
 	t.timer.Stop()
-	t.takeTurn()
 }
 
 // Leave takes the task off the loop until its next wait, so that it may block or work at length.
 func (t *Task) Leave() {
-	t.giveTurn()
 	if t.onLoop {
 		t.yield(leaving)
 	}

@@ -25,15 +25,14 @@ func (l *Loop) NewTimer(fire func()) *Timer { return &Timer{loop: l, fire: fire,
 func (t *Timer) Reset(d time.Duration) {
 	l, at := t.loop, readClock()+d
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	if t.at = at; t.place < 0 {
 		heap.Push(&l.timers, t)
 	} else {
 		heap.Fix(&l.timers, t.place)
 	}
 	if at < l.wakeBy-timerSlack {
-		l.unlockAndInterrupt()
-	} else {
-		l.mu.Unlock()
+		l.interrupt()
 	}
 }
 

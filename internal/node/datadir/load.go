@@ -11,7 +11,6 @@ import (
 	"github.com/freshet/freshet/internal/cache/saved"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
-	"github.com/freshet/freshet/internal/reactor"
 )
 
 // A load looks whether the node has caught up after each hundredth of the time that it has waited, within these bounds.
@@ -40,7 +39,7 @@ func (d *Dir) startLoads(ctx context.Context, loads *sync.WaitGroup) {
 		d.disk.clearLoads()
 		return
 	}
-	turns := make(chan struct{}, max(1, reactor.Processors()-1))
+	turns := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1))
 	loads.Go(func() { d.reserve(ctx, turns) })
 	for _, shard := range shards {
 		d.change(shard, func(s *ShardStatus) { s.Load.State = Loading })

@@ -12,7 +12,6 @@ import (
 
 	"github.com/freshet/freshet/internal/cache/saved"
 	"github.com/freshet/freshet/internal/model/keyspace"
-	"github.com/freshet/freshet/internal/reactor"
 )
 
 // peakRate is the most bytes a second that a periodic save writes. At 150 MB/s, reads had a p99 a third higher meanwhile.
@@ -42,7 +41,7 @@ func (why occasion) workers() int {
 	if why == periodic {
 		return 1
 	}
-	return max(1, reactor.Processors()*3/4)
+	return max(1, runtime.GOMAXPROCS(0)*3/4)
 }
 
 func (d *Dir) takePlaces() *saved.Save {
