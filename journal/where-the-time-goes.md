@@ -135,3 +135,7 @@ Each new primary takes 80 logins at once, and its machine had no idle time. With
 | The replica catches up, and the primary shows its connection: three more probes | 0.46 s |
 
 [A stream that was closed](bugs/busy-promotion.md) and [a probe that logged in again](bugs/changing-probe.md) made the worst cases, and are fixed. Putting that first probe's queries into fewer round trips has not been tried.
+
+## All five faults
+
+**The question.** The rules for a late node's gates, for probes and for large rows have changed since, and only 64 shards on twenty machines show their sum. Does the whole of `tramline-real.yaml` hold?
