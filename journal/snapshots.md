@@ -47,6 +47,12 @@ Rows that the stream cannot carry were the weak case: an unchanged out-of-line v
 The last three gained nothing, and are in commit e91df804. A guard paces each key's fills by itself, so different keys' fills seldom fall between the same two commits. One fill of all of a snapshot's keys would end that, and is not built.
 [Overlays](bugs/hot-large-rows.md) took the fills away instead, for rows that are read by their primary key. Look-ups are still as in the table.
 
+## While a primary is down
+
+Under `acks: quorum` reads go on without the primary. A node that starts then may learn the primary's run from no keeper, and its spans then name no log that can be compared.
+With one or two of four simulated nodes restarted during the outage, 42 of 160 snapshots were refused, and none of 160 plain reads. That is open.
+Two unnamed logs could be taken for one after a new proof of each, but a restore could fall between the proofs. A name of the node's own would help only when one node has all the keys.
+
 ## Measured
 
 On one shared machine, over loopback, once each: two quorum shards, four nodes with two copies, and three applications. No snapshot was torn, and no snapshot or causal read was refused.

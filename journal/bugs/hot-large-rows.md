@@ -4,7 +4,7 @@
 The simulator, and then an independent tester (a model) on real processes, before any release.
 
 ## How it showed
-Four rows of 5 kB had their small column written by one commit, about 250 times a second. With no fault, snapshots took up to 0.6 s, and 3 of 117 were refused. In the simulator a third were.
+Four rows of 5 kB had their small column written by one commit, about 250 times a second. With no fault, snapshots took up to 0.6 s, and 3 of 117 were refused. In the simulator 192 of 603 were.
 
 ## Cause
 PostgreSQL leaves an unchanged out-of-line value out of its stream. So each commit dropped the rows, and different keys' fills seldom fell between the same two commits.
