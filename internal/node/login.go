@@ -72,6 +72,8 @@ func (n *node) tryLogins(ctx context.Context) {
 			return
 		}
 	}
+	// The node may be removed and join again. No try follows, so neither the last one nor the lack of any may hold it back then.
+	n.login.note(nil, nil)
 }
 
 func (n *node) hearsNodeInService() bool {

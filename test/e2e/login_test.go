@@ -12,6 +12,7 @@ import (
 
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/node/admin"
 )
 
@@ -106,4 +107,29 @@ func TestAMemberThatIsMarkedOutKeepsNoNodeFromJoining(t *testing.T) {
 	check(t, os.WriteFile(filepath.Join(replica.DataDir, "pg_hba.conf"), []byte("host all,replication freshet all reject\nhost all all all trust\n"), 0o600))
 	pgtest.Exec(t, replica, "SELECT pg_reload_conf()")
 	eventually(t, c.newNode("late").ready)
+}
+
+// Nodes that start together try no login, since nobody serves a shard yet.
+func TestOneOfTheFirstNodesJoinsAgainAfterItWasRemoved(t *testing.T) {
+	t.Parallel()
+	l := solo
+	l.nodes = 3
+	c := deploy(t, l)
+	eventually(t, c.nodes[0].hasActive(3))
+	for i, n := range c.nodes[:2] {
+		other := c.nodes[i+1]
+		n.Pause()
+		eventually(t, other.hasActive(2))
+		n.Resume()
+		eventually(t, other.hasActive(3))
+	}
+}
+
+func (n *node) hasActive(want int) func() error {
+	return func() error {
+		var status admin.Status
+		err := n.fetch("/v1/status", &status)
+		active := slices.DeleteFunc(status.Nodes, func(other admin.NodeStatus) bool { return other.State != placement.Active })
+		return cmp.Or(err, complain(len(active) == want, "%s knows of %d active nodes, not %d", n.name, len(active), want))
+	}
 }
