@@ -26,7 +26,7 @@ const loginRetry = time.Second
 // So does a shard that it cannot reach, but only for as long as others serve it. An outage holds up no node.
 type login struct {
 	mu sync.Mutex
-	// refusals is nil until the first try has ended.
+	// refusals is nil until the first try has ended, or the node is active.
 	refusals map[keyspace.Shard]loginRefusal
 }
 
@@ -38,14 +38,11 @@ type loginRefusal struct {
 	silent bool
 }
 
-// tryLogins runs until the node is active.
+// tryLogins runs until the node is active. Nothing then stands in its way if it is removed and joins again, since that is no roll.
 func (n *node) tryLogins(ctx context.Context) {
-	if n.rig != nil {
-		n.login.note(nil, nil)
-		return
-	}
+	defer n.login.note(nil, nil)
 	accepted := map[keyspace.Shard]bool{}
-	for n.config.Load().Etcd != nil && !n.active(n.cluster.View().Map) {
+	for n.rig == nil && n.config.Load().Etcd != nil && !n.active(n.cluster.View().Map) {
 		if !n.hearsNodeInService() {
 			// Nobody serves a shard that this node could take over. If all nodes tried every member, the keepers' logins would wait behind them.
 			if !pause(ctx, choreTick/4) {
