@@ -10,6 +10,9 @@ import (
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
 )
 
+// Few seeds need the rule of landmarks. The search for its flaw gets the same seeds, which shows that they guard it.
+const unseenRollbackSeeds = 1000
+
 // unseenRollback has no sessions, since nothing could tell them of their loss.
 var unseenRollback = Scenario{"machines are rolled back, and write as much again before any probe", func(l *virtual.Loop) Setup {
 	setup := busy(virtual.Pick(l, everyKind...))(l)
@@ -74,7 +77,7 @@ var unseenRollback = Scenario{"machines are rolled back, and write as much again
 
 func TestRandomRollbacksLeaveNoStaleRow(t *testing.T) {
 	t.Parallel()
-	keepsPromises(t, unseenRollback, 200)
+	keepsPromises(t, unseenRollback, unseenRollbackSeeds)
 }
 
 // rollBackPastReplicas has the nodes apply a write that the spared replicas lack. The others are then rolled back, and write as much again.

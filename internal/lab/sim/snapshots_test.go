@@ -204,8 +204,8 @@ func hotRows(kind pgmodel.Kind, large bool, counts func(SnapshotCounts)) Scenari
 
 func TestNoSnapshotOfHotRowsIsRefused(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(6) {
-		large, kind := seed%2 == 1, []pgmodel.Kind{pgmodel.Quorum, pgmodel.Quorum, pgmodel.Solo}[seed/2]
+	for seed := range uint64(8) {
+		large, kind := seed%2 == 1, []pgmodel.Kind{pgmodel.Quorum, pgmodel.Quorum, pgmodel.Solo, pgmodel.Quorum}[seed/2]
 		s := hotRows(kind, large, func(c SnapshotCounts) {
 			t.Logf("seed %d, large %t: %+v", seed, large, c)
 			if c.Refused > 0 || c.Reread == 0 {
