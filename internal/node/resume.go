@@ -1,8 +1,6 @@
 package node
 
 import (
-	"cmp"
-	"context"
 	"slices"
 	"time"
 
@@ -55,35 +53,4 @@ func (r *resumption) overdue(now clock.Instant) bool { return r.former != nil &&
 // allLeave reports whether no node is left to hand anything over to.
 func allLeave(m *placement.Map) bool {
 	return !slices.ContainsFunc(m.Nodes, func(n placement.Node) bool { return n.State != placement.Leaving })
-}
-
-// A client keeps a read until its deadline while no node answers, but a node has room for only a few thousand that must wait.
-// So when no node is in service, one that is loading its rows takes no client yet. It allows:
-const (
-	// firstRowsPatience from its first proof to its first row,
-	firstRowsPatience = 500 * time.Millisecond
-	// lastRowsPatience, which is the usual deadline, from there to its last,
-	lastRowsPatience = time.Second
-	// and longestHold in all.
-	longestHold = 3 * time.Second
-)
-
-// holdClients returns once the node should take clients.
-func (n *node) holdClients(ctx context.Context) {
-	var provenAt, rowsAt clock.Instant
-	for began := clock.Now(); !n.cluster.Latecomer(); {
-		now := clock.Now()
-		loading, hasRows := n.dataDir.Loading()
-		if hasRows {
-			rowsAt = cmp.Or(rowsAt, now)
-		} else if provenAt == 0 && n.cache.AnyProven(now) {
-			provenAt = now
-		}
-		awaitsFirstRows := rowsAt == 0 && (provenAt == 0 || now.Sub(provenAt) < firstRowsPatience)
-		awaitsLastRows := rowsAt != 0 && now.Sub(rowsAt) < lastRowsPatience
-		inTime := (awaitsFirstRows || awaitsLastRows) && now.Sub(began) < longestHold
-		if !loading || !inTime || !pause(ctx, 10*time.Millisecond) {
-			return
-		}
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/freshet/freshet/internal/cache/follow"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
@@ -100,6 +101,14 @@ func (s *standIn) step(now clock.Instant, news shardNews) {
 	}
 }
 
+// needsReserves reports whether a shard's keepers have no proofs, or are not heard.
+func needsReserves(reports follow.News, usual []placement.NodeID, heard hearing, uptime time.Duration) bool {
+	// The reserves' logins would only delay keepers that are starting too.
+	starting := reports.FlowedAt == 0 && uptime < startGrace
+	unheard := heard.missesAll(reports.Answering) && heard.missesAll(usual)
+	return !starting && (reports.Stalled || unheard)
+}
+
 // stepStandIns moves every shard on by a step. It returns the reserves that answer, and whether this node must poll others or change its keepers.
 func (n *node) stepStandIns(now clock.Instant, heard hearing) (answering map[keyspace.Shard][]placement.NodeID, changed bool) {
 	ks := &n.keepers
@@ -107,10 +116,7 @@ func (n *node) stepStandIns(now clock.Instant, heard hearing) (answering map[key
 	for shard := range keyspace.Shard(len(ks.view.Spec.Shards)) {
 		before, involved := ks.standIns[shard]
 		reports := n.cache.Keepers(now, shard)
-		// The reserves' logins would only delay keepers that are starting too.
-		starting := reports.FlowedAt == 0 && now.Sub(n.started) < startGrace
-		unheard := heard.missesAll(reports.Answering) && heard.missesAll(m.UsualKeepers(shard))
-		stalled := !starting && (reports.Stalled || unheard)
+		stalled := needsReserves(reports, m.UsualKeepers(shard), heard, now.Sub(n.started))
 		if !involved && !stalled {
 			continue
 		}

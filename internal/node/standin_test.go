@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/freshet/freshet/internal/cache/follow"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/placement"
 )
@@ -78,5 +79,26 @@ func TestASilentNodeIsPassedOverOnlyWithoutEtcdAndUntilItIsHeard(t *testing.T) {
 	}
 	if !l.passOver(hearing{}, false) || l.passOver(silent, false) || l.passedOver["a"] {
 		t.Error("it is passed over although it has just been heard")
+	}
+}
+
+func TestANewNodeCallsNoReserveOfAShardThatHasYetToHaveProofs(t *testing.T) {
+	usual, neverProven := []placement.NodeID{"a", "b"}, follow.News{Stalled: true}
+	bothQuiet := hearing{quiet: map[placement.NodeID]bool{"a": true, "b": true}}
+	for name, test := range map[string]struct {
+		reports follow.News
+		heard   hearing
+		uptime  time.Duration
+		want    bool
+	}{
+		"the keepers are logging in":    {reports: neverProven, uptime: time.Second},
+		"the keepers are not heard yet": {heard: bothQuiet, uptime: time.Second},
+		"they take too long":            {reports: neverProven, uptime: 2 * time.Second, want: true},
+		"they stay unheard":             {heard: bothQuiet, uptime: 2 * time.Second, want: true},
+		"their proofs have ended":       {reports: follow.News{Stalled: true, FlowedAt: clock.Now()}, uptime: time.Second, want: true},
+	} {
+		if got := needsReserves(test.reports, usual, test.heard, test.uptime); got != test.want {
+			t.Errorf("%s: whether it calls them: %t", name, got)
+		}
 	}
 }

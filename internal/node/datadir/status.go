@@ -105,13 +105,13 @@ func (d *Dir) noteProblem(err error) {
 
 const unanswered = "the disk has not answered yet"
 
-// Loading reports whether files are being loaded, and whether any row of them has been. A disk that has yet to give a
+// Loading reports whether files are being loaded, and how many of their rows have been. A disk that has yet to give a
 // file's header counts only for startPatience.
-func (d *Dir) Loading() (loading, hasRows bool) {
+func (d *Dir) Loading() (loading bool, rows uint64) {
 	if d == nil {
-		return false, false
+		return false, 0
 	}
 	load, _ := d.Status().Total()
 	opening := time.Since(d.startedAt) < startPatience && (load.State == Loading || !d.listed.Load())
-	return opening || d.openFiles.Load() > 0, load.Rows > 0
+	return opening || d.openFiles.Load() > 0, load.Rows
 }
