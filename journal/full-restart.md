@@ -31,6 +31,7 @@ Twelve nodes and eight shards restarted three times in each run, with one change
 | All of them | 126, 118, 121; 130, 136, 140 | 1.8, 3.7, 2.4; 1.7, 2.6, 4.5 | 138; 101 |
 
 Keeping the former shards saved no time here. It stays for the real size, where the first node to return would log in to 192 members.
+It has a price if the others are late: one node of four that returned alone was ready after 2.4 s, against 1.1 s before, and refused some shards meanwhile.
 Two more runs, at a load of over 300, gave no result.
 
 **Keeping the nodes' records in etcd** through a clean stop would also keep the placement still. It was not built, since a change of members must then wait for nodes that are gone for good.
@@ -46,7 +47,7 @@ These are three restarts in one run each, of three nodes with 21,000 reads a sec
 | While no node is in service, one that is loading takes no client, for up to 3 s | 0.33, 0.38, 0.24 | 1.12, 1.11, 0.91 |
 | A client no longer sheds the reads that spent half their time that way | 0.02, 0.00, 0.00 | 1.68, 1.03, 0.98 |
 
-The price is that a read of a row which is already loaded waits for the others, for up to 1 s. If the files turn out to be of no use, the first read comes up to 0.5 s later.
+The price is that a read of a row which is already loaded waits for the others, for up to 1 s, [while they keep coming](bugs/held-by-one-shard.md). If the files turn out to be of no use, the first read comes up to 0.5 s later.
 These runs also found [a client that never reconnected](bugs/unseen-end.md).
 
 ## The rows, at the real size

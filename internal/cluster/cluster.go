@@ -260,8 +260,12 @@ func (c *Cluster) handedOver(r *records) bool {
 	}
 	target := c.View().Map.Target
 	for id, node := range r.nodes {
+		_, alive := r.alive[id]
 		// A node that cannot reach etcd cannot say that it is warm.
-		if _, alive := r.alive[id]; alive && node.State != placement.Leaving && node.Warm != target {
+		cold := alive && node.State != placement.Leaving && node.Warm != target
+		// A dead node's record would be given this node's clients, and perhaps no node would be left to remove it.
+		dead := !alive && !c.agent.peers.Heard(id)
+		if cold || dead {
 			return false
 		}
 	}

@@ -50,3 +50,15 @@ func TestTheLastNodesWaitForEachOthersSaves(t *testing.T) {
 	must(t, b.Leave(t.Context()))
 	must(t, <-left)
 }
+
+func TestALeavingNodeStaysUntilADeadOneIsRemoved(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.join("a"), w.join("b")
+	w.settle(a, b)
+	b.Close()
+	w.silent.Store(b.self, true)
+	must(t, a.Leave(t.Context()))
+	if left := members(w.join("c")); left != "c:joining" {
+		t.Errorf("the next node to start finds %q", left)
+	}
+}
