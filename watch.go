@@ -22,11 +22,13 @@ var ErrNotCurrent = errors.New("not current")
 //		...
 //	}
 //
-// Within 2 s of a write's acknowledgement, the loop has been given that write or a later one, or else an error that no row has
-// followed yet. So silence means that nothing has changed. A watch never goes back, but may skip rows, as when the loop is slow.
+// A row is current when it is yielded. Within 2 s of a write's acknowledgement, a loop that is waiting has been given that write
+// or a later one, or else an error that no row has followed yet. So silence means that nothing has changed. A loop whose body
+// is still running, or whose process is paused, hears when it comes back.
+// A watch never goes back, but may skip rows, as when the loop is slow.
 // Its first row reflects the session's writes, and the session's later reads are no older than a row that it has yielded.
 //
-// The watch goes on after ErrNotCurrent and ErrWriteLost. It ends after any other error: ErrInvalid, ErrClosed or the context's.
+// The watch goes on after ErrNotCurrent and ErrWriteLost. It ends after any other error: ErrInvalid, ErrOverloaded, ErrClosed or the context's.
 // Leave the loop to end it sooner.
 func (s *Session) Watch(ctx context.Context, key string) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {

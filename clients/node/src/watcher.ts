@@ -12,7 +12,12 @@ import { type Get, slotOf, Status } from "./wire.js";
 
 /** A node takes 150 ms off each lease for the lateness of this timer. */
 const TICK_MS = 50;
+/** All watches may have to be told at once, so leases end sooner by this for each. With far more of them, leases end before the next come. */
+const TELL_MS = 0.005;
+const MOST_WATCHES = 100_000;
+/** A watch that nodes turn away waits for twice as long each time. */
 const RETRY_MS = 100;
+const LONGEST_RETRY_MS = 1600;
 /** A node replies to a call within about 0.5 s. */
 const HANG_UP_MS = 1500;
 /** How long the first watches wait for all nodes to answer, so that they go to the nearest. */
@@ -26,6 +31,8 @@ interface Seat {
   /** The nodes that have turned it away. */
   tried: Link<Get>[];
   retryAt: number;
+  /** How long it will wait if it is turned away. */
+  retryMs: number;
 }
 
 /** The watches on one connection. */
@@ -85,6 +92,7 @@ export class Watcher {
   private readonly began = performance.now();
   private readonly ticking = setInterval(() => setImmediate(this.tick, performance.now()), TICK_MS);
   private closed = false;
+  private readonly seats = new Set<Seat>();
 
   constructor(readers: Pick<Cluster<Get>, "another">) {
     this.cluster = readers.another({ answered: () => undefined, closed: (link) => this.lost(link) });
@@ -94,10 +102,13 @@ export class Watcher {
   async *follow(key: string, tokens: Tokens | undefined, signal: AbortSignal | undefined, grown: (tokens: Tokens) => void): AsyncGenerator<Update<unknown>, void, undefined> {
     if (this.closed) throw closedError(key);
     if (signal?.aborted) return;
+    if (this.seats.size >= MOST_WATCHES) throw new FreshetError("overloaded", `the process has ${MOST_WATCHES} watches, and could not tell more in time`, key);
     const watch = new Watch(key, tokens);
-    const seat: Seat = { watch, set: undefined, id: 0, tried: [], retryAt: 0 };
+    const seat: Seat = { watch, set: undefined, id: 0, tried: [], retryAt: 0, retryMs: RETRY_MS };
+    this.seats.add(seat);
     // The user may never come back to the loop, so an abort frees the seat itself.
     const leave = () => {
+      this.seats.delete(seat);
       this.vacate(seat);
       watch.wake?.();
     };
@@ -178,7 +189,7 @@ export class Watcher {
       const seat = set.seats.get(event.id);
       if (seat) this.apply(set, seat, event, now);
     }
-    set.deadline = set.link.leaseEnd(sentAt, leaseMs);
+    set.deadline = set.link.leaseEnd(sentAt, leaseMs) - this.seats.size * TELL_MS;
     if (hadLapsed) for (const { watch } of set.seats.values()) watch.review(now);
     set.call();
   }
@@ -187,7 +198,9 @@ export class Watcher {
     const { watch } = seat;
     switch (status) {
       case Status.Elsewhere:
-        return this.unseat(seat, text, now + RETRY_MS);
+        this.unseat(seat, text, now + seat.retryMs);
+        seat.retryMs = Math.min(2 * seat.retryMs, LONGEST_RETRY_MS);
+        return;
       case Status.Invalid:
         this.vacate(seat);
         return watch.fail(new FreshetError("invalid", text, watch.key));
@@ -213,7 +226,7 @@ export class Watcher {
         watch.cover(set, token, parse);
       }
     }
-    seat.tried = [];
+    [seat.tried, seat.retryMs] = [[], RETRY_MS];
     this.uncovered.delete(seat);
   }
 

@@ -29,6 +29,16 @@ for (const events of [[], [Status.Refused], [Status.Found, Status.Refused]]) {
   });
 }
 
+test("a crowd of watches shortens the lease by the time that it takes to tell", async (t) => {
+  const { near, far, cache } = await pair(t);
+  await eventually("a lease runs", async () => (await first(cache)) !== "not_current");
+  const crowd = new AbortController();
+  t.after(() => crowd.abort());
+  near.leaseMs = far.leaseMs = 150;
+  const firsts = await Promise.all(Array.from({ length: 50_000 }, () => cache.watch("t:1", { signal: crowd.signal }).next()));
+  assert.equal(firsts.filter(({ value }) => value?.error?.code !== "not_current").length, 0);
+});
+
 test("a lease is not taken from a node whose clock has stood still", async (t) => {
   const { near, far, cache } = await pair(t);
   await eventually("a lease runs", async () => (await first(cache)) !== "not_current");

@@ -35,6 +35,7 @@ class FakeNode:
         self.reply: Reply = wire.FOUND
         self.events: list[int] = [wire.FOUND]
         """The events that each new watch gets, in one reply."""
+        self.lease_ms = 1400
         self.delay = 0.0
         self.delays = 0
         """How often it has replied late."""
@@ -91,7 +92,7 @@ class FakeNode:
             for status in [] if call[0] else self.events:
                 events += call[1:5] + struct.pack("<BHI16s", status, 0, len(text), b"digest") + text
             call = call[5 if call[0] else 25 + sum(struct.unpack_from("<HH", call, 5)) :]
-        return frame(wire.CHANGES, struct.pack("<H", 1400) + events)
+        return frame(wire.CHANGES, struct.pack("<H", self.lease_ms) + events)
 
     def _answer(self, get: bytes) -> bytes:
         self.last_get = get

@@ -35,6 +35,26 @@ def test_a_running_lease_does_not_cover_a_watch_whose_last_event_is_no_row(pair:
     assert first(pair.cache) == "not_current"
 
 
+def test_a_crowd_shortens_the_lease_and_is_no_larger_than_can_be_told(
+    pair: Pair, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("freshet._watch.TELL_THREAD", 0.7)
+    pair.near.lease_ms = pair.far.lease_ms = 700
+    watch = pair.cache.watch("t:1")
+    updates = iter(watch)
+    assert isinstance(next(updates).error, freshet.NotCurrentError)
+    with pytest.raises(freshet.OverloadedError):
+        first(pair.cache)
+
+    def has_room() -> bool:
+        with suppress(freshet.OverloadedError):
+            return bool(first(pair.cache))
+        return False
+
+    watch.close()
+    eventually("a watch that has left makes room", has_room)
+
+
 def test_a_lease_is_not_taken_from_a_node_whose_clock_stood_still(pair: Pair) -> None:
     eventually("a lease runs", lambda: first(pair.cache) != "not_current")
     long_ago = time.monotonic_ns() - 1000 * 10**9

@@ -27,7 +27,9 @@ const (
 	// A watch that nodes hand back waits for twice as long each time, up to mostDoublings times.
 	mostDoublings = 5
 	// All of a client's watches may have to be told at once, so its leases end sooner by tellTime for each.
-	tellTime, mostTellTime = 4 * time.Microsecond, 250 * time.Millisecond
+	// With more than mostWatches, a lease would end before the next came.
+	tellTime    = 3 * time.Microsecond
+	mostWatches = 250_000
 )
 
 // Ledger is a client's watches, and the leases that vouch for them. It is not safe for concurrent use.
@@ -275,7 +277,7 @@ func (l *Ledger) Take(now clock.Instant, s *Set, leased time.Duration, events []
 	}
 	// A watcher may have seen the old lease end, before any Tick has.
 	ended := s.lapsed || now >= s.lease.until
-	s.sent, s.lease.until = slices.Delete(s.sent, 0, 1), from.Add(leased-min(time.Duration(l.watches)*tellTime, mostTellTime))
+	s.sent, s.lease.until = slices.Delete(s.sent, 0, 1), from.Add(leased-time.Duration(l.watches)*tellTime)
 	if ended && now < s.lease.until {
 		s.lapsed = false
 		s.wakeCovered()

@@ -2,11 +2,13 @@ package watch
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/freshet/freshet/internal/client/dispatch"
 	"github.com/freshet/freshet/internal/edge/wire"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/read"
@@ -98,6 +100,22 @@ func TestWhatAWatcherHears(t *testing.T) {
 		if c.play(s); !slices.Equal(s.heard, c.want) {
 			t.Errorf("%s: heard %q, want %q", name, s.heard, c.want)
 		}
+	}
+}
+
+func TestALeaseLeavesTimeToTellTheLargestCrowd(t *testing.T) {
+	s := newStory()
+	for range mostWatches - 1 {
+		s.Add(s.now, "trips:2", "", func() {})
+	}
+	s.reply(1500*ms, "a")
+	if s.pass(1500*ms - mostWatches*tellTime); !slices.Equal(s.heard, []string{"a", "error"}) {
+		t.Errorf("heard %q when the telling had to begin", s.heard)
+	}
+	w := New(nil)
+	w.ledger = s.Ledger
+	if err := w.Follow(t.Context(), "trips:3", "", nil); !errors.Is(err, dispatch.ErrOverloaded) {
+		t.Errorf("one watch more got %v", err)
 	}
 }
 

@@ -125,9 +125,9 @@ func ring(bells []chan struct{}) {
 // Follow passes a key's news to tell, until that returns false. If ctx or the watcher ends first, it returns why.
 func (w *Watcher) Follow(ctx context.Context, key, token string, tell func(News) bool) error {
 	bell := make(chan struct{}, 1)
-	watch := w.add(key, token, bell)
-	if watch == nil {
-		return dispatch.ErrClosed
+	watch, err := w.add(key, token, bell)
+	if err != nil {
+		return err
 	}
 	defer w.remove(watch)
 	for ctx.Err() == nil {
@@ -149,13 +149,18 @@ func (w *Watcher) Follow(ctx context.Context, key, token string, tell func(News)
 	return ctx.Err()
 }
 
-func (w *Watcher) add(key, token string, bell chan struct{}) *Watch {
+var errTooMany = fmt.Errorf("%w: the client has %d watches, and could not tell more in time", dispatch.ErrOverloaded, mostWatches)
+
+func (w *Watcher) add(key, token string, bell chan struct{}) (*Watch, error) {
 	w.door.Lock()
 	defer w.door.Unlock()
 	w.mu.Lock()
 	defer w.unlock()
 	if w.life.Err() != nil {
-		return nil
+		return nil, dispatch.ErrClosed
+	}
+	if w.ledger.watches >= mostWatches {
+		return nil, errTooMany
 	}
 	if !w.ticking {
 		w.ticking = true
@@ -165,7 +170,7 @@ func (w *Watcher) add(key, token string, bell chan struct{}) *Watch {
 	if watch.set != nil {
 		w.conns[watch.set.Node].call()
 	}
-	return watch
+	return watch, nil
 }
 
 func (w *Watcher) remove(watch *Watch) {

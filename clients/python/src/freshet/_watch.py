@@ -1,14 +1,41 @@
 import asyncio
 import threading
+from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import suppress
+from functools import partial
 from time import monotonic
+from weakref import WeakValueDictionary
 
 from ._calls import encoded
 from ._errors import InvalidError
 from ._tokens import Tokens
 from ._watched import Update, Watched
-from ._watcher import Seat, Watcher
+from ._watcher import TELL_TASK, TELL_THREAD, Seat, Watcher
+
+
+class _Bell:
+    """Wakes a loop's watchers from another thread. A crowd of them shares one system call."""
+
+    def __init__(self) -> None:
+        self._due: deque[asyncio.Event] = deque()
+        self._rung = False
+
+    def ring(self, loop: asyncio.AbstractEventLoop, news: asyncio.Event) -> None:
+        self._due.append(news)
+        if not self._rung:
+            self._rung = True
+            with suppress(RuntimeError):  # The loop has been closed.
+                loop.call_soon_threadsafe(self._answer)
+
+    def _answer(self) -> None:
+        self._rung = False
+        while self._due:
+            self._due.popleft().set()
+
+
+_bells: WeakValueDictionary[asyncio.AbstractEventLoop, _Bell] = WeakValueDictionary()
+"""A bell lasts while its loop has a watch."""
 
 
 class Watch:
@@ -24,7 +51,7 @@ class Watch:
         self._closed = False
 
     def __iter__(self) -> Iterator[Update]:
-        watched, news = self._begin(), threading.Event()
+        watched, news = self._begin(TELL_THREAD), threading.Event()
         try:
             while not self._closed:
                 news.clear()
@@ -36,12 +63,8 @@ class Watch:
             self.close()
 
     async def __aiter__(self) -> AsyncIterator[Update]:
-        watched, news, loop = self._begin(), asyncio.Event(), asyncio.get_running_loop()
-
-        def wake() -> None:
-            with suppress(RuntimeError):  # The loop has been closed.
-                loop.call_soon_threadsafe(news.set)
-
+        watched, news, loop = self._begin(TELL_TASK), asyncio.Event(), asyncio.get_running_loop()
+        wake = partial(_bells.setdefault(loop, _Bell()).ring, loop, news)
         try:
             while not self._closed:
                 news.clear()
@@ -58,12 +81,13 @@ class Watch:
         if self._seat:
             self._watcher.leave(self._seat)
 
-    def _begin(self) -> Watched:
+    def _begin(self, tell_time: float) -> Watched:
         if self._seat:
             raise InvalidError("a watch serves one loop; call watch again", self._key)
-        self._seat = Seat(Watched(self._key, self._tokens))
-        self._watcher.enter(self._seat)
-        return self._seat.watched
+        seat = Seat(Watched(self._key, self._tokens), tell_time)
+        self._watcher.enter(seat)
+        self._seat = seat
+        return seat.watched
 
     def _take(self, watched: Watched, wake: Callable[[], object]) -> Update | None:
         with self._watcher.lock:

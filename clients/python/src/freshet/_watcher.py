@@ -11,7 +11,7 @@ from math import inf
 from time import monotonic
 
 from . import _wire as wire
-from ._errors import ClosedError, InvalidError, RefusedError
+from ._errors import ClosedError, InvalidError, OverloadedError, RefusedError
 from ._link import Link
 from ._rows import parse_row
 from ._waiting import Engine
@@ -20,7 +20,12 @@ from ._watched import Lease, Watched
 
 _TICK = 0.05
 """A node takes 150 ms off each lease for the lateness of this timer."""
-_RETRY = 0.1
+TELL_TASK, TELL_THREAD = 25e-6, 100e-6
+"""All watches may have to be told at once, so leases end sooner by so much for each."""
+_MOST_TELL_TIME = 0.75
+"""With more, a lease would end before the next came."""
+_RETRY, _LONGEST_RETRY = 0.1, 1.6
+"""A watch that nodes turn away waits for twice as long each time."""
 _HANG_UP = 1.5
 """A node replies to a call within about 0.5 s."""
 _COMPANY = 0.2
@@ -32,11 +37,15 @@ class Seat:
     """Where a watch is."""
 
     watched: Watched
+    tell_time: float
+    """Its part of the watcher's, until it leaves."""
     set: "_Set | None" = None
     id: int = 0
     tried: tuple[Link, ...] = ()
     """The nodes that have turned it away."""
     retry_at: float = 0.0
+    retry_after: float = _RETRY
+    """How long it will wait if it is turned away."""
 
 
 class _Set:
@@ -90,6 +99,7 @@ class Watcher:
         self._leaving: deque[Seat] = deque()
         self._began = monotonic()
         self._running = True
+        self._tell_time = 0.0
 
     def start(self) -> None:
         self.engine.start(wait=False)
@@ -99,6 +109,9 @@ class Watcher:
         with self.lock:
             if not self._running:
                 raise ClosedError("the cache has been closed", seat.watched.key)
+            if self._tell_time + seat.tell_time > _MOST_TELL_TIME:
+                raise OverloadedError("the process has as many watches as it can tell in time", seat.watched.key)
+            self._tell_time += seat.tell_time
             self._place(seat, monotonic())
             self.engine.dispatcher.flush()
 
@@ -127,6 +140,7 @@ class Watcher:
     def _tick(self, polled_after: float, now: float) -> None:
         while self._leaving:
             seat = self._leaving.popleft()
+            self._tell_time, seat.tell_time = self._tell_time - seat.tell_time, 0.0
             self._vacate(seat)
             seat.watched.wake()
         for link, each in list(self._sets.items()):
@@ -182,7 +196,7 @@ class Watcher:
         for event in events:
             if seat := each.seats.get(event.id):
                 self._apply(each, seat, event, now)
-        each.lease.deadline = each.link.lease_end(sent_at, lease)
+        each.lease.deadline = each.link.lease_end(sent_at, lease) - self._tell_time
         if had_lapsed:
             each.review(now)
         each.call()
@@ -204,7 +218,7 @@ class Watcher:
             watched.cover(each.lease, event.token)
         else:
             return self._apply_trouble(seat, event, now)
-        seat.tried = ()
+        seat.tried, seat.retry_after = (), _RETRY
         return self._uncovered.discard(seat)
 
     def _apply_trouble(self, seat: Seat, event: Event, now: float) -> None:
@@ -215,7 +229,8 @@ class Watcher:
         elif event.status == wire.LOST:
             seat.watched.lose(reason, event.token)
         elif event.status == wire.ELSEWHERE:
-            self._unseat(seat, reason, now + _RETRY)
+            self._unseat(seat, reason, now + seat.retry_after)
+            seat.retry_after = min(2 * seat.retry_after, _LONGEST_RETRY)
         else:
             self._vacate(seat)
             seat.watched.fail(InvalidError(reason, seat.watched.key))
