@@ -25,6 +25,8 @@ type shard struct {
 	waiters backlog
 	counts  counts
 	gate    atomic.Pointer[gate]
+	// watchedUntil is an Instant.
+	watchedUntil atomic.Int64
 	// lostEntries tells Tick to set lostAt. That and traffic belong to Tick.
 	lostEntries atomic.Bool
 	lostAt      clock.Instant

@@ -1,6 +1,9 @@
 package cache
 
 import (
+	"time"
+
+	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 )
@@ -20,8 +23,11 @@ func (c *Cache) tellListener(commits []origin.Commit) {
 	}
 }
 
+// A shard counts as watched for between half of watchedFor and all of it after a watch's hit. Watches are read twice a second.
+const watchedFor = 3 * time.Second
+
 // Watched implements follow.Readers.
-func (s *waiting) Watched() bool { return s.cache.listener.Load() != nil }
+func (s *shard) Watched(now clock.Instant) bool { return now < clock.Instant(s.watchedUntil.Load()) }
 
 // Owner returns the shard whose queues a read of the key would join, if there is one.
 func (c *Cache) Owner(key string) (id keyspace.Shard, known bool) {
@@ -37,5 +43,8 @@ func (c *Cache) Owner(key string) (id keyspace.Shard, known bool) {
 func (c *Cache) ConfirmUse(h *Hits) bool {
 	confirmed := c.Confirm(h)
 	h.tallies[int(h.shardID)%len(h.tallies)].hits = 0
+	if now := h.Read.Arrived; !h.shard.Watched(now.Add(watchedFor / 2)) {
+		h.shard.watchedUntil.Store(int64(now.Add(watchedFor)))
+	}
 	return confirmed
 }

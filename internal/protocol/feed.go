@@ -54,7 +54,7 @@ type Poll struct {
 	Shares bool `codec:"ignorable"`
 	// Congested says that this keeper's messages queue on their way. The node would rather have Hints than fills that it has not asked for.
 	Congested bool `codec:"ignorable"`
-	// Watched says that clients have watches on the node, so that every commit is in some hurry.
+	// Watched says that clients watch some of the shard's keys on the node, so that every commit is in some hurry.
 	Watched bool `codec:"ignorable"`
 	// Astray repeats the latest that the node was told, which a new keeper may be unable to see.
 	Astray []string

@@ -29,8 +29,8 @@ type Readers interface {
 	Fed(now clock.Instant, feed *protocol.Feed, wasBehind bool)
 	// AwaitFeed reports whether any waits for a position.
 	AwaitFeed() bool
-	// Watched reports whether clients have watches on the node.
-	Watched() bool
+	// Watched reports whether clients have watches of the shard's keys on the node.
+	Watched(now clock.Instant) bool
 	GuardsChanged(now clock.Instant)
 }
 
@@ -280,7 +280,7 @@ func (ks *Keepers) newPoll(now clock.Instant, k *Link, need wal.LSN) *protocol.P
 	poll.Follow, poll.Listens = k.follow, k != ks.source
 	poll.Backlogged = k.pulse.backlogged(now, ks.pollInterval)
 	poll.Shares, poll.Congested = true, k.Queueing() > 0
-	poll.Watched = ks.readers.Watched()
+	poll.Watched = ks.readers.Watched(now)
 	poll.Partner, poll.Opinion = ks.partner(now, k), ks.opinion(now, k)
 	ks.addTickets(k, poll)
 	return poll

@@ -17,7 +17,7 @@ const (
 	feedWindow = 4 * protocol.PollAfterBytes
 	// Tick paces the feed that no read waits for.
 	Tick = prober.Tick
-	// watchedTick takes its place for a node that has watches. The stream and the probes keep up with that: see journal/watches.md.
+	// watchedTick takes its place for a node that has watches of the shard. The stream and the probes keep up with that: see journal/watches.md.
 	watchedTick = Tick / 2
 	// A tick's feed comes after the stream has been read, and waits a little for the probe.
 	feedAfterTick, feedPatience = time.Millisecond, 4 * time.Millisecond

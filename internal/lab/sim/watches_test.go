@@ -10,6 +10,9 @@ import (
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
 	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // withWatches plays a scenario in front of watchers, whose own connections have troubles too. They must all be current again in the end.
@@ -21,7 +24,8 @@ func withWatches(s Scenario, done func(*watchers)) Scenario {
 		s.Play(w)
 		w.awaitCalm()
 		w.awaitAttended(w.unhealthy)
-		w.quiet = true // The clients' misses go first, and may take all of a small origin limit.
+		const leastLimit = 20 // The clients' misses go first, and may take all of that.
+		w.quiet = w.quiet || w.setup.OriginLimit <= leastLimit
 		ws.awaitCurrent()
 		done(ws)
 	}}
@@ -101,6 +105,29 @@ func TestWatchesStayCurrentWhileReadsCanBeAnswered(t *testing.T) {
 			hasNoViolation(t, s, 10)
 		})
 	}
+}
+
+func TestOnlyAWatchedShardIsAskedForTheShortTick(t *testing.T) {
+	t.Parallel()
+	hasNoViolation(t, Scenario{"one watch and three shards", busy(pgmodel.Quorum, pgmodel.Quorum, pgmodel.Quorum), func(w *World) {
+		shardsThatPay := func() int {
+			w.pass(4 * second)
+			watched := map[keyspace.Shard]bool{}
+			w.network.watch = func(_, _ placement.NodeID, m protocol.Message) {
+				if m.Poll != nil && m.Poll.Watched {
+					watched[m.Shard] = true
+				}
+			}
+			w.pass(second)
+			return len(watched)
+		}
+		ws := w.watchKeys(1)
+		during := shardsThatPay()
+		ws.awaitCurrent()
+		if after := shardsThatPay(); during != 1 || after != 0 {
+			w.checker.Failf(check.Recovery, "%d shards had the short tick for one watch, and %d for none", during, after)
+		}
+	}}, 3)
 }
 
 // watchHistory has watchers through one kind of trouble.
