@@ -41,7 +41,7 @@ I expected the node to be the limit. It was the client.
 
 The three parts of the first row were not measured apart. A process that stalls still hears late, and the bench counts that. Two runs of a million had one such violation each, in warm-up:
 one when the bench's own progress line was 0.7 s late, and one while it started a million goroutines within 4 s. Those queued for the lock that replies and ticks need, and now pass a door first.
-Both causes are inferred from the timing.
+Both causes are inferred from the timing. A third was [shown later](bugs/watch-crowd.md).
 The bench's first million `context.WithTimeout`s also took a core in Go's timer heaps, so it arms only those that will fire.
 
 ## The feed's tick
@@ -54,7 +54,7 @@ Three alternating runs, with 40,000 watchers, 4 shards, 3 nodes and 2,500 writes
 | 20 ms | 15.9, 17.5, 16.1 | 40, 43, 40 | 0.16, 0.15, 0.18 | 0.16, 0.16, 0.18 |
 | 10 ms | 9.7, 10.4, 9.3 | 22, 23, 22 | 0.22, 0.21, 0.19 | 0.24, 0.20, 0.20 |
 
-One watch does that for all of its node's shards, which is unmeasured on a store of 64. Commit 31c254c4 has the other design.
+At first one watch did that for all of its node's shards. Now only a shard on which a watch has hit in the last 3 s pays. Commit 31c254c4 has the other design.
 
 ## A million
 
@@ -81,5 +81,6 @@ were 104 ns a hit before and 106 after (91 to 114, and 89 to 132), and 1,415 ns 
 ## Left out
 
 - Watches do not move back to a node that has returned. New ones spread evenly.
+- A node's room for watches is [fixed when it starts](bugs/watch-memory.md).
 - A node does not forward a Redis client's watch of a key that it lacks. It names a holder.
 - A set's name is the client's secret only by being random. A repeated or foreign call ends the set, so a clash costs time and not a change.

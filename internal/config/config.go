@@ -55,6 +55,8 @@ type Node struct {
 
 	// Memory is the byte limit of the entries.
 	Memory int64
+	// WatchMemory is the part of that which is set aside for watches.
+	WatchMemory int64
 	// Etcd is nil for a single node.
 	Etcd    *Etcd
 	Auth    Auth

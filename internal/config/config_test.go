@@ -77,6 +77,7 @@ func TestMistakesGetTheirLineAndCause(t *testing.T) {
 		minimal + "---\nname: x":            "line 4: a second YAML document",
 		minimal + "memroy: 1GB":             `line 4: unknown key "memroy"`,
 		minimal + "tables: [a]":             "line 4: tables: is already set on line 1",
+		minimal + "watch_memory: 200MB":     "line 4: watch_memory: is a part of memory",
 		minimal + "memory: 256":             "line 4: memory: must be a size",
 		minimal + "memory: 1,5GB":           "line 4: memory: must be a size",
 		minimal + "origin_limit: 4,000":     "line 4: origin_limit: must be a whole number",

@@ -15,6 +15,7 @@ type file struct {
 	DataDir       nodeText  `yaml:"data_dir"`
 	Zone          nodeText  `yaml:"zone"`
 	Memory        string    `yaml:"memory"`
+	WatchMemory   string    `yaml:"watch_memory"`
 	Etcd          *etcdFile `yaml:"etcd"`
 	Database      struct {
 		Password *secretList `yaml:"password"`

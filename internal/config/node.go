@@ -35,12 +35,15 @@ func (d *document) node(f *file) *Node {
 		Local:    d.socketPath("local", f.Local),
 		DataDir:  d.directory("data_dir", f.DataDir),
 		file:     f,
-		Memory:   d.memory(f.Memory),
+		Memory:   d.memory("memory", f.Memory, DefaultMemory),
 		Etcd:     d.etcd("etcd", f.Etcd),
 		Auth:     d.auth(f.Auth, f.Etcd != nil),
 		TLS:      d.tls("tls", f.TLS, true),
 		Patroni:  d.patroniLogin(f.Patroni),
 		password: d.secrets("database.password", f.Database.Password),
+	}
+	if n.WatchMemory = d.memory("watch_memory", f.WatchMemory, 0); n.Memory > 0 && n.WatchMemory > n.Memory/2 {
+		d.fail("watch_memory", "is a part of memory, and may be at most half of it")
 	}
 	n.Spec, n.passwords = d.spec(f)
 	n.FromEnvironment = slices.Compact(d.environment)
@@ -149,14 +152,14 @@ func (d *document) directory(setting string, stated nodeText) string {
 	return d.resolve(path)
 }
 
-func (d *document) memory(text string) int64 {
+func (d *document) memory(setting, text string, unset int64) int64 {
 	if text == "" {
-		return DefaultMemory
+		return unset
 	}
 	// The library drops commas, and would read 1,5GB as 15 GB.
 	size, err := humanize.ParseBytes(text)
 	if err != nil || size < MinMemory || size > math.MaxInt64 || strings.Contains(text, ",") {
-		d.fail("memory", "must be a size of at least 1MB, such as 512MB or 1.5GiB")
+		d.fail(setting, "must be a size of at least 1MB, such as 512MB or 1.5GiB")
 		return 0
 	}
 	return int64(size)

@@ -82,6 +82,8 @@ type Options struct {
 	Meter *meter.Meter
 	// TLS, if set, is required of every client. Pass Serve a plain listener.
 	TLS *tls.Config
+	// WatchBytes bounds what watches are charged.
+	WatchBytes int64
 	// MaxConnections defaults to 10,000.
 	MaxConnections int
 	Logger         *slog.Logger

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"maps"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strconv"
@@ -29,6 +30,8 @@ import (
 type watchCall struct {
 	set     watch.Name
 	arrived clock.Instant
+	// next is the sequence of a Redis client's next call.
+	next uint64
 	// types are from before any of the reply's rows was read.
 	types *column.Type
 	reply watch.Reply
@@ -49,6 +52,7 @@ func (s *Server) startWatches() {
 	bell := make(chan struct{}, 1)
 	s.watches = watch.New(watch.Options{
 		Cache: s.options.Hits, Reader: s.options.Cache, AfterMisses: s.options.AfterMisses, Wake: func() { wake.Up(bell) },
+		Bytes: s.options.WatchBytes,
 	})
 	s.tasks.Go(func() {
 		timer := time.NewTimer(time.Hour)
@@ -149,12 +153,39 @@ func (s *connection) watchCommand(keyCount string, args [][]byte) {
 	case s.server.watches == nil:
 		s.w.Error("ERR this server has no watches")
 	default:
+		if redirection := s.server.redirectSet(call); redirection != slotMoving {
+			s.w.Error(redirection)
+			return
+		}
 		r := new(reply)
 		w := r.expect(nil, 0)
-		w.watch, call.Encode = new(watchCall), s.server.appendEvent
+		w.watch, call.Encode = &watchCall{next: call.Next}, s.server.appendEvent
 		s.callWatches(w, call, size)
 		s.enqueue(r)
 	}
+}
+
+// redirectSet is redirect for a new set whose name has its first key's slot. A cluster client learns that a slot has
+// moved only from such an error, and would otherwise begin set after set on the wrong node.
+func (s *Server) redirectSet(call *watch.Call) string {
+	slot := keyspace.SlotOf(keyspace.View(call.Set.Chosen))
+	if call.Sequence > 0 || len(call.Entries) == 0 || keyspace.SlotOf(call.Entries[0].Key) != slot {
+		return slotMoving
+	}
+	return s.redirect(slot)
+}
+
+// nextSequence has each set count from a random number, so that a call shows whose reply its client had. Otherwise:
+//
+//  1. A library repeats a set's first call on node B, since A is slow. Both nodes now have the set.
+//  2. A's reply, with a newer row than B's, is lost.
+//  3. The second call goes to A, which has no change to tell. The client takes B's row for current.
+func nextSequence(sequence uint64) uint64 {
+	const mostStart = 1 << 48 // JavaScript's numbers are exact up to 2^53.
+	if sequence == 0 {
+		return 1 + rand.Uint64N(mostStart)
+	}
+	return sequence + 1
 }
 
 func parseWatchCommand(keyCount string, args [][]byte) (call *watch.Call, size int, err error) {
@@ -164,13 +195,13 @@ func parseWatchCommand(keyCount string, args [][]byte) (call *watch.Call, size i
 	sequence, err := strconv.ParseUint(string(args[1]), 10, 63)
 	switch {
 	case err != nil:
-		return nil, 0, errors.New("the sequence must be the number of the set's earlier calls")
+		return nil, 0, errors.New("the sequence must be 0 at first, and then as the last reply gave it")
 	case len(args[0]) > maxNameBytes:
 		return nil, 0, fmt.Errorf("a set's name may have at most %d bytes", maxNameBytes)
 	case len(args)/3 > maxBatchKeys:
 		return nil, 0, fmt.Errorf("a command may name at most %d keys, and this one has %d", maxBatchKeys, len(args)/3)
 	}
-	call = &watch.Call{Set: watch.Name{Chosen: string(args[0])}, Sequence: sequence}
+	call = &watch.Call{Set: watch.Name{Chosen: string(args[0])}, Sequence: sequence, Next: nextSequence(sequence)}
 	for triple := range slices.Chunk(args[2:], 3) {
 		key, digest, sessionToken := triple[0], triple[1], triple[2]
 		e := watching.Entry{ID: watching.ID(maphash.Bytes(watchSeed, key)), Remove: string(digest) == "-"}
@@ -219,7 +250,8 @@ func (s *connection) completeWatch(w *waiter) {
 		s.out.Error("NOSET " + w.answer.Reason)
 		return
 	}
-	s.out.Array(1 + w.watch.reply.Count)
+	s.out.Array(2 + w.watch.reply.Count)
 	s.out.Int(int(max(w.watch.lease().Milliseconds(), 0)))
+	s.out.Int(int(w.watch.next))
 	s.out.Buf = append(s.out.Buf, w.answer.Row...)
 }

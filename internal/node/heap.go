@@ -32,18 +32,26 @@ const (
 // that same part of its memory past smallNode, up to mostSlack. See journal/room-for-garbage.md.
 const smallNode, mostSlack = 1 << 30, 384 << 20
 
+// Watches have leastForWatches of the 300 MB, half of that slack, and what watch_memory takes from the rows. So a node
+// with no watches pays nothing for them. They may be charged two thirds of the sum, since the heap's limit is half above what is live.
+const leastForWatches = 16 << 20
+
 // budget divides a node's memory setting.
 type budget struct {
 	rows int64
 	// logs are added to what the keepers' logs may hold, and heap, which includes them, to heapBytes.
 	logs, heap int64
+	// watches is what those may be charged.
+	watches int64
 }
 
 func budgetOf(cfg *config.Node) budget {
 	forShards := min(int64(max(0, len(cfg.Spec.Shards)-usualShards))*bytesPerShard, cfg.Memory/mostTaken)
 	slack := min(max(0, cfg.Memory-smallNode)/mostTaken, mostSlack)
 	taken := min(forShards+slack, cfg.Memory/mostTaken)
-	return budget{rows: cfg.Memory - taken, logs: forShards / 2, heap: taken}
+	forWatches := leastForWatches + (taken-forShards)/2 + cfg.WatchMemory
+	taken += cfg.WatchMemory
+	return budget{rows: cfg.Memory - taken, logs: forShards / 2, heap: taken, watches: forWatches * 2 / 3}
 }
 
 // operatorsLimit is GOMEMLIMIT, or practically none.

@@ -28,6 +28,18 @@ func TestOnlyALargeNodeGivesTheCollectorRoomFromItsRows(t *testing.T) {
 	}
 }
 
+func TestWatchesAndTheirGarbageFitWhatTheNodeMayUse(t *testing.T) {
+	const mib = 1 << 20
+	for _, c := range []struct{ shards, memory, set, want int64 }{
+		{1, 256, 0, 10}, {1, 256, 128, 96}, {64, 4096, 0, 138}, {640, 4096, 0, 10}, {64, 4096, 512, 480},
+	} {
+		b := budgetOf(&config.Node{Memory: c.memory * mib, WatchMemory: c.set * mib, Spec: config.Spec{Shards: make([]config.Shard, c.shards)}})
+		if b.watches/mib != c.want || b.rows+2*b.logs+b.watches*3/2 > c.memory*mib+leastForWatches {
+			t.Errorf("%+v is divided as %+v", c, b)
+		}
+	}
+}
+
 func TestAHeapThatGrowsKeepsRoomForGarbage(t *testing.T) {
 	h := heapBound{room: heapBytes}
 	for live := int64(10 << 20); live < 400<<20; live += 5 << 20 {

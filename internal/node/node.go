@@ -173,7 +173,7 @@ func run(ctx context.Context, cfg *config.Node, logger *slog.Logger, rig Rig) er
 		Split:   n.cache.Split, Primaries: n.cache.Primaries,
 		ShardOf: n.cache.ShardOf, ResolveTickets: n.cache.ResolveTickets, ForwardsAll: n.servesPlainClients,
 		Types: (&rowTypes{facts: n.cache.Facts}).tables,
-		Meter: &n.meter, MaxConnections: clientLimit(cfg.Spec), Auth: n.config, TLS: n.config.ServerTLS(), Logger: logger,
+		Meter: &n.meter, WatchBytes: budget.watches, MaxConnections: clientLimit(cfg.Spec), Auth: n.config, TLS: n.config.ServerTLS(), Logger: logger,
 	})
 	defer n.edge.Close()
 	go n.reloadOnHangup(ctx, hangups)

@@ -260,6 +260,8 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [W403](W403.md): A snapshot took writes if its source's set-up came by a Unix socket
 - [W501](W501.md): A side copy was admitted because the primary had been restored to before its fork
 - [W503](W503.md): A restarted side copy was admitted after its primary's restore
+- [watch-crowd](watch-crowd.md): A crowd of watchers was told late
+- [watch-two-sets](watch-two-sets.md): A repeated call could hide a change for ever
 - [X212](X212.md): A setting of Freshet's own role hid a weak default
 - [Y301](Y301.md): A direct read hid a session's write from `rollout`
 - [Y305](Y305.md): Under Helm, a `where` could not have a text of several words
@@ -803,6 +805,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [W407](W407.md): Over a Unix socket, a look-up's misses were refused at half the limit
 - [W408](W408.md): A table counted as checked after its check had failed
 - [waiting-receiver](waiting-receiver.md): Replay from an archive went unnoticed while the receiver lived
+- [watch-unmoved](watch-unmoved.md): A cluster client's watch never recovered from a restart
 - [woken-primary](woken-primary.md): A woken primary's earlier writes stop its shard (open for their keys)
 - [X402](X402.md): Nodes that refuse fail a writer's queries at a share of 0
 - [Y303](Y303.md): One update dropped thousands of ordinary lists
@@ -878,6 +881,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [unpaid-rows](unpaid-rows.md): A look-up's fill can read rows that it has not paid for
 - [UT1](UT1.md): A node crashed on a lost write of a shard that was seized and removed
 - [V602](V602.md): A new type for a routing column never got its locks
+- [watch-memory](watch-memory.md): Watches took a node past its memory
 - [Z301](Z301.md): One costly key had all of a look-up's misses refused
 
 ### Settings, marks and membership

@@ -16,13 +16,14 @@ func TestAClusterClientWatchesKeysThatSeveralNodesHold(t *testing.T) {
 	defer cluster.Close()
 	// set returns a function that makes a new set's next call, and returns each key's last status and text.
 	set := func(on redis.Cmdable, name string) func(triples ...any) map[string][2]string {
-		name, sequence, told := name+rand.Text(), 0, map[string][2]string{}
+		name, sequence, told := name+rand.Text(), any(0), map[string][2]string{}
 		return func(triples ...any) map[string][2]string {
 			reply, err := on.FCallRO(t.Context(), "watch", []string{name}, append([]any{sequence}, triples...)...).Slice()
-			if sequence++; err != nil {
+			if err != nil {
 				t.Fatal(err)
 			}
-			for _, event := range reply[1:] {
+			sequence = reply[1]
+			for _, event := range reply[2:] {
 				fields, _ := texts(event.([]any), nil)
 				told[fields[0]] = [2]string{fields[1], fields[4]}
 			}

@@ -3,7 +3,6 @@ package e2e
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os/exec"
 	"slices"
 	"strings"
@@ -90,6 +89,23 @@ func TestWatchesFollowWritesThroughFaults(t *testing.T) {
 	}
 	allFollow()
 
+	// A library repeats a set's first call on another node, and sends the second to the node whose reply it never had.
+	_, err := call(c.nodes[0].addr, "FCALL_RO", "watch", "1", "set", "0", "trips:1", "", "")
+	check(t, err)
+	reply, err := call(c.nodes[1].addr, "FCALL_RO", "watch", "1", "set", "0", "trips:1", "", "")
+	check(t, err)
+	reply, err = call(c.nodes[0].addr, "FCALL_RO", "watch", "1", "set", reply[1])
+	check(t, complain(isReply(err, "NOSET"), "a call after another node's reply got %q, %v", reply, err))
+
+	// A set that is named for a key is redirected by the one node of three that lacks the key.
+	redirected := 0
+	for _, n := range c.nodes {
+		if _, err := call(n.addr, "FCALL_RO", "watch", "1", "{trips:1}set", "0", "trips:1", "", ""); isReply(err, "MOVED") {
+			redirected++
+		}
+	}
+	check(t, complain(redirected == 1, "%d nodes redirected a new set", redirected))
+
 	c.watch(c.client.NewSession(), "nothing:1").wasTold(t, freshet.ErrInvalid, "is not cached")
 	writer := c.client.NewSession()
 	s.write(writer, "DELETE FROM trips WHERE id = 99", "trips:99")
@@ -129,10 +145,13 @@ func TestAStockClientWatchesAndHearsOfALostWrite(t *testing.T) {
 	s := c.shards[0]
 	restore := s.snapshot(s.Primary())
 	c.start(1)
-	sequence := 0
+	sequence, last := "0", ""
 	next := func(set string, triples ...string) ([]string, error) {
-		sequence++
-		return call(c.nodes[0].addr, append([]string{"FCALL_RO", "watch", "1", set, fmt.Sprint(sequence - 1)}, triples...)...)
+		reply, err := call(c.nodes[0].addr, append([]string{"FCALL_RO", "watch", "1", set, sequence}, triples...)...)
+		if err == nil {
+			last, sequence = sequence, reply[1]
+		}
+		return reply, err
 	}
 	// awaitEvent returns the digest and token of the next event that has a status and a text.
 	awaitEvent := func(set, status, text string, triples ...string) (digest, token string) {
@@ -140,7 +159,7 @@ func TestAStockClientWatchesAndHearsOfALostWrite(t *testing.T) {
 		for deadline := time.Now().Add(patience); time.Now().Before(deadline); triples = nil {
 			reply, err := next(set, triples...)
 			check(t, err)
-			for event := range slices.Chunk(reply[1:], 5) {
+			for event := range slices.Chunk(reply[2:], 5) {
 				if event[1] == status && event[4] == text {
 					return event[2], event[3]
 				}
@@ -153,10 +172,10 @@ func TestAStockClientWatchesAndHearsOfALostWrite(t *testing.T) {
 	s.exec(padding)
 	written := c.tokenOf(s.Primary(), 1, 1)
 	digest, token := awaitEvent("a", "found", tripRow(1, 1))
-	sequence--
+	sequence = last
 	_, err := next("a")
 	check(t, complain(isReply(err, "NOSET"), "a repeated call got %v", err))
-	sequence = 0
+	sequence = "0"
 	awaitEvent("b", "unchanged", "", "trips:1", digest, token)
 
 	restore()

@@ -28,7 +28,7 @@ import (
 )
 
 const (
-	// DefaultBytes holds about a million watches.
+	// DefaultBytes is for a hub outside a node, which has a budget.
 	DefaultBytes = 256 << 20
 	// One Step takes calls until it has seen stepWork entries, and then serves sets until it has read as many watches.
 	stepWork = 1024
@@ -58,9 +58,11 @@ type Name struct {
 // Call is a client's request. The hub keeps it until it has replied.
 type Call struct {
 	Set Name
-	// Sequence is the number of earlier calls on the set. The first makes the set.
+	// Sequence is zero for the call that makes the set, and then the last call's Next.
 	Sequence uint64
-	Entries  []watching.Entry
+	// Next defaults to one more than Sequence.
+	Next    uint64
+	Entries []watching.Entry
 	// Encode appends an event to a reply. The first call's serves the set for good.
 	Encode func(dst []byte, event *watching.Event) []byte
 	// Reply is called once, by Step, and must not block.
@@ -197,8 +199,8 @@ func (h *Hub) Step(now clock.Instant) (next clock.Instant) {
 
 const (
 	noSuchSet = "this node has no such set: it had no call for 5 s, or is on another node"
-	outOfTurn = "the set has ended, since a call came out of turn: a reply was lost, or two clients chose one name"
-	noRoom    = "this node has no memory left for watches"
+	outOfTurn = "the set has ended, since a call came out of turn: a reply was lost, a call went to another node, or two clients chose one name"
+	noRoom    = "this node has no memory left for watches: raise its watch_memory"
 )
 
 // takeCall ends a set at a call that is out of turn. Otherwise:
@@ -218,7 +220,7 @@ func (h *Hub) takeCall(now clock.Instant, call *Call) {
 		h.sets[call.Set] = s
 		heap.Push(&h.agenda, s)
 		s.take(now, call)
-	case s.ended || (call.Sequence != s.calls && !flaw.On(flaw.WatchSequence)):
+	case s.ended || (call.Sequence != s.next && !flaw.On(flaw.WatchSequence)):
 		s.end(now, outOfTurn)
 		call.Reply(Reply{Refusal: outOfTurn})
 	default:

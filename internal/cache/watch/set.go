@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"container/heap"
 	"time"
 
@@ -41,8 +42,8 @@ type set struct {
 	// An ended set frees its watches, and keeps its name from being used again until it is forgotten.
 	ended bool
 
-	// calls counts them. The last came at calledAt, and is waiting unless it has had its reply.
-	calls    uint64
+	// next is the next call's Sequence. The last call came at calledAt, and is waiting unless it has had its reply.
+	next     uint64
 	calledAt clock.Instant
 	waiting  *Call
 	events   []byte
@@ -104,7 +105,7 @@ func (s *set) take(now clock.Instant, call *Call) {
 	if s.waiting != nil {
 		s.reply(now)
 	}
-	s.calls, s.calledAt, s.waiting = call.Sequence+1, now, call
+	s.next, s.calledAt, s.waiting = cmp.Or(call.Next, call.Sequence+1), now, call
 	if len(s.events) >= replyBytes {
 		s.reply(now) // The entries' refusals might not fit.
 	}

@@ -105,6 +105,9 @@ peer: {{.Peer}}
 peer_advertise: {{.PeerRelay}}
 zone: {{.Zone}}
 memory: {{.MemoryMB}}MiB
+{{- with .Options.WatchMB}}
+watch_memory: {{.}}MiB
+{{- end}}
 etcd: {endpoints: [{{.Etcd}}], prefix: /freshet}
 {{- with .Options.Copies}}
 copies: {{.}}

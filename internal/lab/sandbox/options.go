@@ -56,6 +56,8 @@ type Options struct {
 	OriginLimit int
 	// CacheMB is the memory of the first Nodes nodes together. The default is 256 for each.
 	CacheMB int
+	// WatchMB is each node's watch_memory, by which its memory grows.
+	WatchMB int
 	// Binary is the freshet program that runs the nodes. It defaults to this one.
 	Binary string
 	// NodeCPUs are the nodes' processors. They default to those of this process, and so of the store.
@@ -125,8 +127,9 @@ func (o Options) resolve() (_ Options, err error) {
 }
 
 func (o Options) nodeMB() int {
-	if o.CacheMB == 0 {
-		return defaultNodeMB
+	forRows := defaultNodeMB
+	if o.CacheMB > 0 {
+		forRows = max(1, o.CacheMB/max(1, o.Nodes))
 	}
-	return max(1, o.CacheMB/max(1, o.Nodes))
+	return max(forRows, o.WatchMB) + o.WatchMB
 }

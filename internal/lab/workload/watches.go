@@ -18,3 +18,12 @@ func (w *Watches) UnmarshalYAML(y *yaml.Node) error {
 	type plain Watches
 	return decode(y, (*plain)(w), "watches", keys{"count", "lifetime_s p50_ms p99_ms max_lapse_s"})
 }
+
+// NodeMB is the watch_memory with which the nodes can hold all the watches while one of them is down. Nil needs none.
+func (w *Watches) NodeMB(shards, nodes int) int {
+	const bytesPerWatch = 600
+	if w == nil {
+		return 0
+	}
+	return 1 + (w.Count*shards*bytesPerWatch/max(1, nodes-1))>>20
+}

@@ -41,7 +41,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	m.gauge("memory_limit_bytes", float64(s.MemoryLimit), "The limit on the entries' memory.")
 	m.gauge("connections", float64(s.Connections), "Open client connections.")
 	m.gauge("watches", float64(s.Watches), "Watches that clients keep on this node.")
-	m.gauge("watch_bytes", float64(s.WatchBytes), "Memory that watches take, besides that of entries.")
+	m.gauge("watch_bytes", float64(s.WatchBytes), "Memory that watches are charged.")
 	m.gauge("bypassed_tables", float64(len(s.Bypass.Tables)), "Tables whose reads all go to the origin.")
 	m.gauge("copies", float64(s.Copies), "Nodes that hold each key.")
 	m.gauge("copies_that_fit", float64(s.CopiesThatFit), "Nodes that hold each key, or while memory is short, an estimate of how many would fit.")

@@ -79,7 +79,7 @@ func (c *child) Up(o Order, info *sandbox.Info) (err error) {
 	w, shards := c.workload, o.Run.Shards
 	opts := sandbox.Options{
 		Dir: o.Dir, Binary: o.Binary, Shards: shards, Nodes: o.Run.Nodes, Zones: o.Zones, NodeCPUs: o.NodeCPUs,
-		OriginLimit: w.OriginLimit, CacheMB: int(math.Ceil(w.CacheMB * float64(shards))),
+		OriginLimit: w.OriginLimit, CacheMB: int(math.Ceil(w.CacheMB * float64(shards))), WatchMB: w.Watches.NodeMB(shards, o.Run.Nodes),
 		Replicas: o.Store.Replicas, Async: o.Store.Async, Acks: o.Store.Acks,
 		NoScouts: w.NoScouts, Settings: w.StoreSettings(), Copies: o.Run.Copies, PeerRoundTrip: workload.Seconds(w.PeerRoundTripMS / 1000).Duration(),
 		Schema: sandbox.SchemaOf(w), Local: o.Run.Local, SaveRows: w.SaveRows, Prepare: c.load, Log: slog.New(slog.NewJSONHandler(os.Stderr, nil)),
