@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/freshet/freshet/internal/model/token"
@@ -77,6 +78,17 @@ func TestNumbersOfEachLengthAreSpelledAsTheyWereRead(t *testing.T) {
 func FuzzInterleavingWeakensNoToken(f *testing.F) {
 	f.Add("f1.3.1.1.5.YQ,f1.0.2.1.4,,f1.0.1.2.FF", "f1.0.2.1.9,f2.p.a.0.0.1.1.1.8.3")
 	f.Add("f1.1.1.1.5,f1.01.1.1.6,", "f1.1.1.1.7,f1.2.1.1.7")
+	random := rand.New(rand.NewPCG(5, 6))
+	for _, count := range []int{2, 8, 60} {
+		var a, b []string
+		for range count {
+			a, b = append(a, randomPart(random, 3)), append(b, randomPart(random, 20))
+		}
+		f.Add(strings.Join(a, ","), strings.Join(b, ","))
+		slices.Sort(a)
+		slices.Sort(b) // by their text, which puts shard 10 before shard 2
+		f.Add(strings.Join(a, ","), strings.Join(b, ","))
+	}
 	f.Fuzz(func(t *testing.T, a, b string) {
 		parts, err := token.Parse(nil, []byte(a+","+b))
 		if err != nil {
@@ -87,5 +99,10 @@ func FuzzInterleavingWeakensNoToken(f *testing.F) {
 			t.Fatal(err)
 		}
 		mustKeepPositions(t, merged, parts)
+		for _, part := range parts {
+			if part.IsTicket() && !standsFor(merged, part) {
+				t.Errorf("%s lacks %s", token.Append(nil, merged), token.Append(nil, []token.Part{part}))
+			}
+		}
 	})
 }
