@@ -218,7 +218,7 @@ func (s *connection) getTheLongWay(get *wire.Get) {
 	}
 	s.out.Buf = wire.AppendPending(s.out.Buf, get.ID)
 	w := frameWaiters.Get().(*waiter)
-	w.asked = question
+	w.asked, w.pooled = question, true
 	s.await(w, min(get.Wait, maxWait), get.Lot)
 }
 
@@ -292,11 +292,13 @@ func (s *connection) sendFrames(answered []*waiter) {
 		} else {
 			s.sendAnswer(w.asked, &w.answer)
 		}
-		s.dismiss(w)
-		*w = waiter{}
-		frameWaiters.Put(w)
+		if s.dismiss(w); w.pooled {
+			*w = waiter{}
+			frameWaiters.Put(w)
+		}
 	}
 }
 
 // frameWaiters holds waiters whose answers have been written. A cold node makes one for most reads.
+// Only a get of one key may use it, since the cache lets go of that as it answers. A snapshot's reads may outlast its answer.
 var frameWaiters = sync.Pool{New: func() any { return new(waiter) }}

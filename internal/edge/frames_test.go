@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/edge/wire"
 	"github.com/freshet/freshet/internal/model/placement"
@@ -94,5 +95,20 @@ func TestTheCacheIsToldWhoseAMissIs(t *testing.T) {
 			first.asker.Lot == 0 || first.asker != second.asker || lone.asker != (read.Asker{Client: first.asker.Client}) || lone.waiting != 2 {
 			t.Errorf("got %+v, then %+v, %+v and %+v", framed, first, second, lone)
 		}
+	})
+}
+
+// Close ends the snapshots before the connections, and the cache still has their reads.
+func TestTheCacheMayAnswerAReadOfASnapshotThatTheServerHasEnded(t *testing.T) {
+	onBothLinks(t, Options{}, func(t *testing.T, h *harness) {
+		c := h.dialFrames("", wire.Reply)
+		c.write(wire.AppendGet(nil, &wire.Get{ID: 1, Key: []byte("miss:1"), Mode: read.Snapshot, Wait: patience}))
+		c.frame(wire.KindPending)
+		late := receive(t, h.awaited)
+		h.cancel()
+		if answer := c.answer(); answer.Status != cache.Refused {
+			t.Fatalf("the snapshot got %+v", answer)
+		}
+		late.found()
 	})
 }

@@ -51,6 +51,8 @@ type waiter struct {
 
 	// For the Go client.
 	asked asked
+	// pooled says that it is from frameWaiters, and goes back there.
+	pooled bool
 
 	// watch is set for a call on a set of watches.
 	watch *watchCall
