@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -16,7 +15,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
-// A row's body begins with its stamp, so any reader can tell a row that is made of two versions.
+// A row's body begins with its stamp, so a row that is made of two versions shows as one.
 const docsColumns = `(id bigint PRIMARY KEY, body text, n bigint NOT NULL DEFAULT 0, "n"",\" jsonb, raw json, stamp text, tags text[], blob bytea, note text)`
 
 const docsFunctions = `
@@ -73,14 +72,6 @@ func randomDocWrite(random *rand.Rand, id int) string {
 			"@size", fmt.Sprint([]int{1, 40, 200, 200, 2500}[random.IntN(5)])).Replace(edit))
 	}
 	return strings.Join(statements, "; ")
-}
-
-func checkOneVersion(row freshet.Row) error {
-	var doc struct{ Stamp, Body string }
-	if err := json.Unmarshal(row, &doc); err != nil {
-		return fmt.Errorf("%w: %.300s", err, row)
-	}
-	return complain(strings.HasPrefix(doc.Body, doc.Stamp), "stamp %q came with the body %.40q", doc.Stamp, doc.Body)
 }
 
 // compareWithFill reads a row after its write, from memory and from the store. It reports whether both reads were answered.
