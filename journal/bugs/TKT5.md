@@ -38,5 +38,16 @@ A recorded token is safe here, since it is not given for such a commit.
 **Cost.** While a quorum's primary is silent, a session is refused if its ticket's commit is neither in the feed's list nor in the last snapshot. That is an open transaction, or one of the last 0.1 s or so that changed no cached row, ran DDL, or was seen only by a scout.
 To the replicas' streams those look just like the lost commit. A keeper of release 0.5 marks no proof.
 
+An independent tester (a model) measured that cost:
+
+| Measure | Result |
+| --- | --- |
+| Real servers, five crashes under about 300 tickets a second | No ticket of a cached row's write was refused. Those of an uncached table's write, an update of no row and a rollback were, if they ended in the last 94 ms. |
+| 200 simulated failovers of 3 s, with careful writers | 3,608 refusals with the rule and without it |
+| The same, with 30% of tickets careless | 20,443 with it, and 3,918 without |
+| `lost_s` of `tramline-faults.yaml`'s failover, cut to 36 s at scale 0.25 | 0.012, 0.003 and 0.016; at 811cf404, in turn with those, 0.006, 0.002 and 3.6, when the machine stalled. No read was refused for a ticket. |
+
+Those runs cannot tell the two builds apart, or exclude a rise of 0.01.
+
 **Test.** `TestATicketWhoseCommitOnlyThePrimaryHadGetsNoOlderRow` gave older rows without the rule, from memory and with late streams. It also requires the `LOST`. The flaw `replicas-proof` removes the rule.
 On real servers, `TestWhileAPrimaryIsSilentOnlyATicketThatItAloneMayHaveIsRefused` cancels the wait instead, and gave the older row in three runs of three without the rule. It also serves the tickets of a rollback and of an update that changed no row.

@@ -17,6 +17,7 @@ Such log counts as the old run's once the primary has been asked since, and has 
 
 ## Cost
 After a crash, the last commits and the fills that show them wait for one or two refused connections. If those hang, and the replicas have lost their connections all the same, they wait 0.3 s.
+In 200 simulated failovers, refusals went from 3,608 to 3,614. [The short failover's](TKT5.md) `lost_s` was 0.017, 0.004 and 0.022, and had been 0.012, 0.003 and 0.016. Those runs were not in turn.
 
 ## What remains
 A new run that keepers cannot reach still gives the needless alarm. They cannot tell it from a dead primary, whose last commits must be served.
