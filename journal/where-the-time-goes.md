@@ -139,3 +139,16 @@ Each new primary takes 80 logins at once, and its machine had no idle time. With
 ## All five faults
 
 **The question.** The rules for a late node's gates, for probes and for large rows have changed since, and only 64 shards on twenty machines show their sum. Does the whole of `tramline-real.yaml` hold?
+
+A first try was lost, since one machine took 54 s to load its rows and the start had been set for 60. One run of b28c08ea followed. **It had no violation, and failed its limits.**
+Five generators lost so much CPU time to their hosts that they sent calls up to 4 s late. They had 90% of all refusals, and 99.8% of those outside the zone's loss, while the nodes refused almost nothing.
+
+| | All twenty generators | The other fifteen |
+| --- | --- | --- |
+| From cold to 95% absorbed | 24 s | Origin reads were under 5% from about 15 s. |
+| Refused in the 19 s before the first fault | 518,000 | 586 of 28 million |
+| Refused from the zone's loss until 10 s after its return | 3.4% | 2.1%, or 0.5 s of traffic |
+| Refused in the last 70 s, with four more faults | 5.3 million | 5,200 of 105 million |
+| Cores: nodes; generators; probes; writers | 35; 41; 6.6; 41 | |
+
+A warm node took about 1.6 cores. So these machines need more generators, and the zone's cost is still its failovers.

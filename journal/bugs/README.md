@@ -26,17 +26,17 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 
 | Kind | Bugs |
 | --- | --- |
-| [Wrong answers, and gaps that could lead to one](#wrong-answers-and-gaps-that-could-lead-to-one) | 224 |
-| [A lost write went unreported](#a-lost-write-went-unreported) | 88 |
+| [Wrong answers, and gaps that could lead to one](#wrong-answers-and-gaps-that-could-lead-to-one) | 232 |
+| [A lost write went unreported](#a-lost-write-went-unreported) | 89 |
 | [Moves and migrations let rows escape](#moves-and-migrations-let-rows-escape) | 45 |
 | [A write that survived was reported lost](#a-write-that-survived-was-reported-lost) | 66 |
 | [Clients, cookies and decoding](#clients-cookies-and-decoding) | 67 |
 | [Rights and secrets](#rights-and-secrets) | 29 |
 | [Writes, migrations or restores were blocked](#writes-migrations-or-restores-were-blocked) | 35 |
-| [Needless refusals, delays and refills](#needless-refusals-delays-and-refills) | 193 |
-| [Memory, connections and load on the database](#memory-connections-and-load-on-the-database) | 64 |
-| [Settings, marks and membership](#settings-marks-and-membership) | 40 |
-| [Misleading messages and docs](#misleading-messages-and-docs) | 52 |
+| [Needless refusals, delays and refills](#needless-refusals-delays-and-refills) | 200 |
+| [Memory, connections and load on the database](#memory-connections-and-load-on-the-database) | 65 |
+| [Settings, marks and membership](#settings-marks-and-membership) | 44 |
+| [Misleading messages and docs](#misleading-messages-and-docs) | 53 |
 | [Tests and rigs](#tests-and-rigs) | 32 |
 
 ### Wrong answers, and gaps that could lead to one
@@ -46,6 +46,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [backup-as-member](backup-as-member.md): A backup's connection passed for a member's
 - [behind-the-facts](behind-the-facts.md): A replica that had not reached the newest facts vouched for a primary's stream
 - [blind-keeper](blind-keeper.md): One keeper misses the end of a quorum that the other sees
+- [brief-connection](brief-connection.md): A row of a restarted primary was given in the old run's name
 - [brief-filter](brief-filter.md): Writes behind a partition's short-lived row filter were missed
 - [C201](C201.md): A busy session went back to a late replica at a share of 0
 - [C202](C202.md): `rollout` answered from another store
@@ -53,12 +54,14 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [C206](C206.md): A new process sent sessions back to a late replica
 - [C209](C209.md): Another store's part kept a user on Freshet
 - [C214](C214.md): A query showed a commit that Freshet then withheld
+- [changing-probe](changing-probe.md): A probe that met a promotion gave up its connection
 - [covered-read](covered-read.md): Under `rollout`, a query went back behind a plain read that followed a write
 - [D12](D12.md): A session could go back after reading an asynchronous commit
 - [D201](D201.md): A strict read went backwards after a replica had reconnected
 - [D203](D203.md): A mark admitted a second writer
 - [D207](D207.md): A strict read went backwards after a link had flapped
 - [D212](D212.md): Stale strict reads from an unadmitted twin
+- [dead-heir](dead-heir.md): Stopping nodes left their clients to a dead one
 - [E1](E1.md): `freshet.token` gave tokens for some commits that were not acknowledged
 - [E14](E14.md): A filling client's row was never checked
 - [early-row](early-row.md): A row was served before the synchronous replica had it
@@ -77,7 +80,9 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [half-received](half-received.md): A row was served whose commit the synchronous replica had only begun to receive
 - [half-shown-ddl](half-shown-ddl.md): A lone primary's stream left out writes behind DDL that was logged but did not show
 - [hasty-store](hasty-store.md): One node with another store's file took the cluster over when all restarted at once
+- [held-by-one-shard](held-by-one-shard.md): One sick shard kept clients from the rows of all others
 - [housekeeping](housekeeping.md): A deposed primary's `ANALYZE` passes for a write
+- [huge-snapshot-retried](huge-snapshot-retried.md): A snapshot that could never fit was told to try again
 - [J205](J205.md): Patroni's callback named a deposed primary
 - [J206](J206.md): A roll replaced every pod, though none could log in
 - [K1](K1.md): An unlisted standby, or a member that is marked out, is promoted while the old primary lives
@@ -166,12 +171,13 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [same-timeline](same-timeline.md): A silent member is started as a primary with no promotion
 - [saved-after-landmark](saved-after-landmark.md): Saved rows of a discarded migration were served
 - [saved-before-drop](saved-before-drop.md): Rows from before a drop stayed on disk, and could be served again
-- [forgotten-drop](forgotten-drop.md): saved rows outlived a spot check's drop
 - [scout-currency](scout-currency.md): A scout, or one keeper's stream, overlooked all writes to a table with a `money` column
 - [server-currency](server-currency.md): A change of the server's `lc_monetary` went unnoticed
 - [set-back-reload](set-back-reload.md): After a primary's clock was set back, a reload passed for none
 - [shortened-response](shortened-response.md): A shortened response let an overlapping one lower its position
+- [silent-in-a-queue](silent-in-a-queue.md): A node on a narrow link took its keeper for silent, and had its feed sent twice
 - [silent-writer](silent-writer.md): A primary that takes writes out of the keepers' reach passes for dead (assumed)
+- [spanless-hit](spanless-hit.md): A hit's answer to a snapshot lacked its span
 - [stale-catalog](stale-catalog.md): A migration above read committed went by an old catalog
 - [stale-step](stale-step.md): redis-py's repeats of a refused read each waited in full again
 - [TA1](TA1.md): A scout overlooked writes from just before `ALTER DATABASE ... SET TABLESPACE`
@@ -236,6 +242,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [unsatisfied-list](unsatisfied-list.md): Under `*` or a weak default, a row was served that no standby had
 - [unseen-restore](unseen-restore.md): Replicas vouched for log that a restore out of the keepers' sight had discarded
 - [unseen-upstream](unseen-upstream.md): A cascading replica was verified by log that a restore had discarded
+- [untried-login](untried-login.md): A node that had been removed never returned to service
 - [unverified-source](unverified-source.md): A guard that streamed from an unverified replica filled nothing
 - [UO1](UO1.md): A half-received commit that was replayed from an archive sent sessions backwards
 - [UP1](UP1.md): A keeper without etcd served the old primary after a standby that only etcd knew of was promoted
@@ -260,8 +267,6 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [W403](W403.md): A snapshot took writes if its source's set-up came by a Unix socket
 - [W501](W501.md): A side copy was admitted because the primary had been restored to before its fork
 - [W503](W503.md): A restarted side copy was admitted after its primary's restore
-- [watch-crowd](watch-crowd.md): A crowd of watchers was told late
-- [watch-two-sets](watch-two-sets.md): A repeated call could hide a change for ever
 - [X212](X212.md): A setting of Freshet's own role hid a weak default
 - [Y301](Y301.md): A direct read hid a session's write from `rollout`
 - [Y305](Y305.md): Under Helm, a `where` could not have a text of several words
@@ -300,6 +305,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [L302](L302.md): A restored shard's writes to a moved bucket vanished with no LOST
 - [L303](L303.md): No LOST after an older copy was upgraded
 - [list-change](list-change.md): A commit just after a change of `synchronous_standby_names` could be taken back with no `LOST`
+- [lost-lull](lost-lull.md): A reader in a lull got no `LOST` when the log before the fork was lost too
 - [N28](N28.md): After a restore, tokens dropped writes that no replica had
 - [N29](N29.md): A quorum that was not in force excused a lost write
 - [N30](N30.md): Under a quorum, a point-in-time recovery gave no LOST
@@ -621,6 +627,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 
 - [accused-replica](accused-replica.md): A healthy replica stays accused of lost log
 - [astray-promotion](astray-promotion.md): Promoting a replica that was ahead of a restore kept the restored log's rows
+- [busy-promotion](busy-promotion.md): A keeper closed the one stream that outlives a failover
 - [changed-password](changed-password.md): A lone server's new password refused strict reads
 - [CI2](CI2.md): A large row that arrived slowly failed its fill
 - [CI5](CI5.md): A node took its own work on a large row for the member's silence
@@ -645,6 +652,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [H606](H606.md): A reset of one kind of statistics made a restart count as a crash
 - [hangup-during-join](hangup-during-join.md): A `SIGHUP` that came while a node was joining was lost
 - [hasty-return](hasty-return.md): A node took a failover for undone, and dropped right entries
+- [hot-large-rows](hot-large-rows.md): Snapshots of busy rows with a large value were refused
 - [J201](J201.md): A primary that returned at a new address was refused for good
 - [J202](J202.md): A replica that returned and was promoted was never admitted
 - [J204](J204.md): A stopping node failed multi-gets
@@ -652,6 +660,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [J209](J209.md): Stock clients left a zone that had a node
 - [J210](J210.md): A roll failed stock clients' reads
 - [J211](J211.md): A primary's crash under Patroni empties a quorum shard
+- [joining-for-ever](joining-for-ever.md): One of a cluster's first nodes could never join again
 - [just-listed](just-listed.md): A member that is promoted just after it was listed was not admitted
 - [K9](K9.md): Reads stop when a primary dies in the middle of a WAL record
 - [K12](K12.md): A step of the wall clock shifted a read's deadline, and a waiting reload dropped passwords
@@ -686,6 +695,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [pending-list](pending-list.md): A quorum was believed before commits waited for it
 - [postponed-beat](postponed-beat.md): A fill fails on a connection that its member has ended as idle
 - [prisma-strangers](prisma-strangers.md): Under Prisma, a session got another user's token
+- [proofless-guard](proofless-guard.md): A keeper with no proof kept its share, and half of the misses were refused
 - [Q204](Q204.md): Another table's writes emptied a partitioned table
 - [Q209](Q209.md): Two harmless migrations dropped every row
 - [R4](R4.md): Restarts beside an open transaction left a shard with no stream
@@ -705,12 +715,14 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [repeated-piece](repeated-piece.md): A node that changes streams can ask for a piece of the feed again (open)
 - [replica-address](replica-address.md): A replica's address that moved to another server was not followed
 - [restore-during-join](restore-during-join.md): A node never joined if etcd was emptied or restored as it started
+- [reused-snapshot-waiter](reused-snapshot-waiter.md): A stopping node could panic over a snapshot's late read
 - [revived-cluster](revived-cluster.md): A stopped cluster that came back admitted a primary behind its successor's back
 - [role-timeout](role-timeout.md): A role's or the database's `transaction_timeout` ended streams
 - [S202](S202.md): A restart after ADD COLUMN refilled every row
 - [S205](S205.md): A busy client sent half of its reads out of its zone
 - [scout-patience](scout-patience.md): A node waits 8 s for a scout that says nothing (open)
 - [silent-keeper](silent-keeper.md): Reads waited 2.5 s at a failover during an upgrade
+- [slow-dispute-end](slow-dispute-end.md): A disputed key stayed refused for over 0.6 s after its second primary had stopped
 - [slow-fingerprint](slow-fingerprint.md): A probe waits for a walk of all partitions
 - [slow-recovery](slow-recovery.md): Saved rows were refused when PostgreSQL took a minute to return
 - [stuck-rejoin](stuck-rejoin.md): The nodes of a zone that came back stayed joining
@@ -762,7 +774,6 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [TW1](TW1.md): With no replica and no stream, one open transaction stopped all reads (partly open)
 - [TW2](TW2.md): A replica with old timeline to replay passed for an unlisted standby
 - [twin-followers](twin-followers.md): A quorum stays refused after two promotions at one position (open)
-- [proofless-guard](proofless-guard.md): A keeper with no proof kept its share, and half of the misses were refused
 - [TZ1](TZ1.md): A run of new labels, or of table replacements, refused the misses of the shard's other tables
 - [TZ2](TZ2.md): No stream started while DDL committed more often than a slot takes to make
 - [TZ5](TZ5.md): With thousands of partitions, a run of DDL refuses the shard's other tables (open in part)
@@ -789,6 +800,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [UN5](UN5.md): A shard that once had a replica is refused beside a batch job at every later start
 - [unprintable-default](unprintable-default.md): One table's default stopped every probe of its shard
 - [unrecorded-failover](unrecorded-failover.md): A quorum that fails over while etcd is down is refused (open)
+- [unseen-end](unseen-end.md): A client never reconnected after all nodes had stopped
 - [untraced-seeds](untraced-seeds.md): A spot check accused a right entry after a rollback
 - [UO2](UO2.md): Bursts of misses on two tables shut out modest clients
 - [UO3](UO3.md): A keeper slept past its idle timeout, and lost a new slot
@@ -805,7 +817,6 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [W407](W407.md): Over a Unix socket, a look-up's misses were refused at half the limit
 - [W408](W408.md): A table counted as checked after its check had failed
 - [waiting-receiver](waiting-receiver.md): Replay from an archive went unnoticed while the receiver lived
-- [watch-unmoved](watch-unmoved.md): A cluster client's watch never recovered from a restart
 - [woken-primary](woken-primary.md): A woken primary's earlier writes stop its shard (open for their keys)
 - [X402](X402.md): Nodes that refuse fail a writer's queries at a share of 0
 - [Y303](Y303.md): One update dropped thousands of ordinary lists
@@ -836,7 +847,6 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [K13-gate](K13-gate.md): A locked table still cost another table its misses
 - [large-default](large-default.md): An added column's default went whole into every node's catalog
 - [long-rounds](long-rounds.md): An overloaded node stopped its probes, and lost its connections again and again
-- [silent-in-a-queue](silent-in-a-queue.md): A node on a narrow link took its keeper for silent, and had its feed sent twice
 - [many-farewells](many-farewells.md): Every node connects to a server that is unlisted while the keepers are silent
 - [many-partitions](many-partitions.md): Thousands of partitions stopped all fills, and burned the database's CPU
 - [N42](N42.md): One connection's forwarded `MGET`s took gigabytes
@@ -892,6 +902,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [CI15](CI15.md): A node took etcd's loss of its data for its own removal
 - [cold-on-full-links](cold-on-full-links.md): A tier on full links stayed cold, and read each key from the origin many times
 - [extra-beat](extra-beat.md): A slow prober could vouch for a reload for which it had no evidence
+- [forgotten-drop](forgotten-drop.md): Saved rows outlived a spot check's drop
 - [forgotten-home](forgotten-home.md): After a power cut, over 16 nodes took their own slots for another cluster's
 - [J203](J203.md): A mark ended when its member restarted
 - [J212](J212.md): A reload took a certificate that nobody trusted
@@ -926,6 +937,9 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [US3](US3.md): A node that woke from a pause brought back a standby that had become a member
 - [W11](W11.md): Two clusters on one etcd merged, and a node that its peers rejected was ready
 - [W301](W301.md): Nodes that were restarted on a snapshot of etcd admitted a primary behind the others' back
+- [watch-crowd](watch-crowd.md): A crowd of watchers was told late
+- [watch-two-sets](watch-two-sets.md): A repeated call could hide a change for ever
+- [watch-unmoved](watch-unmoved.md): A cluster client's watch never recovered from a restart
 
 ### Misleading messages and docs
 
@@ -941,6 +955,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [D206](D206.md): The manual said that a refused look-up may scan
 - [F151](F151.md): Once Freshet's functions had another owner, writes failed and `doctor` found nothing
 - [G305](G305.md): `Stats` left out reads that failed at once
+- [late-page](late-page.md): A page of statuses that was read late could exceed the origin limit
 - [left-slot](left-slot.md): Removing Freshet by the manual left a replication slot on each member
 - [libpq-parameters](libpq-parameters.md): A URL that `psql` accepts passed `--check`, and then could not connect
 - [N62](N62.md): `doctor` ignored marks
