@@ -49,8 +49,30 @@ type logIdentity struct {
 	// accountsRead is the layout's RecordedSince when the node last looked at etcd's accounts, and recalledAt is a time since then.
 	accountsRead memory.Generation
 	recalledAt   clock.Instant
+	// carried has the runs whose entries the node took across a failover, since it last dropped them all.
+	carried []carriedRun
 	// contents are the last that the node has served.
 	contents contents
+}
+
+// carriedRun is one whose log the node had applied as far as through.
+type carriedRun struct {
+	booted  origin.ServerTime
+	through wal.LSN
+}
+
+// dropDiscarded starts over if other nodes have told of a restore that this one missed:
+//
+//  1. The node applies run A's log up to 200, and is cut off. A is restored to 100 as B, which writes on to 300.
+//  2. A replica is promoted at 300. The node comes back, and sees a failover that keeps all of its entries.
+//  3. It learns of B, and would give A's rows to readers in B's name.
+func (s *Shard) dropDiscarded(now clock.Instant) {
+	if slices.ContainsFunc(s.carried, func(r carriedRun) bool { return s.next.Lineage.Discarded(r.booted, r.through) }) {
+		current := s.incarnation
+		s.noteNewRun(now, false)
+		s.rewind(now, s.next.History, 0)
+		s.setIncarnation(now, current)
+	}
 }
 
 // adoptLog brings the node onto the log that a report speaks of, and reports whether it could.
@@ -86,7 +108,7 @@ func (s *Shard) adoptLog(now clock.Instant, report *protocol.Report) bool {
 		s.publish()
 	}
 	s.recall(now)
-	s.learnLineage(report.Lineage)
+	s.learnLineage(now, report.Lineage)
 	if g := &s.next.Lineage; adopted && report.Incarnation.Booted == s.incarnation.Booted && report.Unanimous > g.Unanimous {
 		// Under a quorum hardly a read waits for this, so it can go out with the next feed.
 		g.Unanimous = report.Unanimous
@@ -261,6 +283,9 @@ func (s *Shard) adoptHistory(now clock.Instant, report *protocol.Report) bool {
 	s.noteNewRun(now, shared != 0)
 	proved := s.verifiedRuns.holding(min(shared, max(v.Applied, s.reach, s.Facts.Since)))
 	idle := idleness{protocol.Idle{After: s.incarnation.Booted}, shared != 0 && shared == history.Began()}
+	if s.incarnation.Booted != 0 {
+		s.carried = append(s.carried[max(0, len(s.carried)+1-protocol.MaxRuns):], carriedRun{s.incarnation.Booted, min(v.Applied, shared)})
+	}
 	s.rewind(now, history, shared)
 	s.verifiedRuns.proved, s.idle = proved, idle
 	return true
@@ -278,7 +303,7 @@ func (s *Shard) rewind(now clock.Instant, history wal.History, shared wal.LSN) {
 	}
 	if shared == 0 {
 		s.dropShard(fresh.Cutoff{Since: s.nextGeneration()}, "the primary has another log than before, as after a restore")
-		s.Facts, v.Horizon = protocol.Facts{}, 0
+		s.Facts, v.Horizon, s.carried = protocol.Facts{}, 0, nil
 		s.publish()
 	} else if v.Applied > shared {
 		s.tell(Loss{Why: "a failover discarded log that had been applied; only the entries from past the fork went"})

@@ -40,11 +40,12 @@ func (s *Shard) lineageFor(now clock.Instant, k *Link) *protocol.Lineage {
 }
 
 // learnLineage takes in what others know of the earlier runs, if that holds for the node's incarnation.
-func (s *Shard) learnLineage(told *protocol.Lineage) {
+func (s *Shard) learnLineage(now clock.Instant, told *protocol.Lineage) {
 	if told != nil && told.Booted != 0 && told.Of(s.incarnation.Booted, s.next.History) {
 		s.next.Lineage.Learn(told.Earlier)
 		s.next.Lineage.Restore(told.Restored)
 		s.next.Lineage.NoteRolledBack(told.RolledBack)
+		s.dropDiscarded(now)
 		s.publish()
 	}
 }
@@ -93,6 +94,7 @@ func (s *Shard) recall(now clock.Instant) {
 	s.recalledAt = cmp.Or(s.recalledAt, now)
 	current.Heritage = s.Facts.Ownership.Heritage
 	if g.Recall(s.next.Badge, current, s.Facts.Since, current.Seen > s.recalledAt); !g.Recalling() {
+		s.dropDiscarded(now)
 		s.publish()
 	}
 }
