@@ -27,7 +27,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 | Kind | Bugs |
 | --- | --- |
 | [Wrong answers, and gaps that could lead to one](#wrong-answers-and-gaps-that-could-lead-to-one) | 232 |
-| [A lost write went unreported](#a-lost-write-went-unreported) | 89 |
+| [A lost write went unreported](#a-lost-write-went-unreported) | 90 |
 | [Moves and migrations let rows escape](#moves-and-migrations-let-rows-escape) | 45 |
 | [A write that survived was reported lost](#a-write-that-survived-was-reported-lost) | 66 |
 | [Clients, cookies and decoding](#clients-cookies-and-decoding) | 67 |
@@ -306,6 +306,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [L303](L303.md): No LOST after an older copy was upgraded
 - [list-change](list-change.md): A commit just after a change of `synchronous_standby_names` could be taken back with no `LOST`
 - [lost-lull](lost-lull.md): A reader in a lull got no `LOST` when the log before the fork was lost too
+- [missed-restore](missed-restore.md): A node that missed a restore gave discarded rows in the next run's name
 - [N28](N28.md): After a restore, tokens dropped writes that no replica had
 - [N29](N29.md): A quorum that was not in force excused a lost write
 - [N30](N30.md): Under a quorum, a point-in-time recovery gave no LOST

@@ -34,3 +34,5 @@ Look-ups and lists have no overlays.
 `TestNoSnapshotOfHotRowsIsRefused`, `TestHistoriesOfOverlays` and its planted flaws, in `internal/lab/sim`; `TestARowStaysInMemoryThroughWritesThatLeaveItsLargeValue`, in `test/e2e`; `FuzzOverlay`.
 
 An independent tester (a model) then found no fault in overlays, and added `TestRowsUnderOverlaysAreWhatAFillGives`. Its writes also ran once each through DDL, bulk commits, cut streams, failovers, saved rows and a mix with 0.5: 18,035 rows were the same as a fill's, byte for byte.
+
+Overlays also took the refills out of two workloads that plant flaws in real nodes, so `fence` showed no violation and `span-start` one or two. Both now evict their rows, and show 37 to 79, and none without the flaw.

@@ -54,6 +54,12 @@ func small(rest string) string {
 sessions: {count: 4, ` + sessionShares + "}, " + rest + "}"
 }
 
+// crowded is small, with large rows that do not fit in the cache.
+func crowded(rest string) string {
+	const rows = "origin_limit: 4000, data: {active: 60, cold: 0, absent: 0, row_bytes: [{share: 1, min: 20000, max: 20000}]}, "
+	return strings.Replace(small(rows+rest), "cache_mb: 16", "cache_mb: 1", 1)
+}
+
 const ordinary = `origin_limit: 1000,
 data: {active: 200, cold: 2000, absent: 50, row_bytes: [{share: 0.9, min: 50, max: 500}, {share: 0.1, min: 3000, max: 4000}]},
 reads: {rate: 1000, zipf: 0.9, cold_share: 0.05, absent_share: 0.05, multi_share: 0.2, multi_size: [2, 8], strict_share: 0.02},
@@ -80,16 +86,12 @@ func TestEachMissingRuleShowsAsItsViolation(t *testing.T) {
 		{"horizon", strings.Replace(small(lag), sessionShares, "token_share: 0", 1), check.BoundedStaleness},
 		{"token", small(lag), check.ReadYourWrites},
 		{"watch-round", strings.Replace(small(lag+", no_scouts: true, watches: {count: 200}"), sessionShares, "token_share: 0", 1), check.SilentWatch},
-		// Here too the stream cannot carry the rows, so each is filled at a moment of its own.
-		{"span-start", small(`origin_limit: 4000, duration_s: 4,
-			data: {active: 2, cold: 0, absent: 0, row_bytes: [{share: 1, min: 5000, max: 5000}]}, reads: {rate: 50, zipf: 0}, writes: {rate: 5, zipf: 0},
-			transactions: {groups: 1, zipf: 0, writes: 100, snapshots: 500}`), check.TornSnapshot},
+		// Evicted rows are filled at moments of their own.
+		{"span-start", crowded(`duration_s: 4, reads: {rate: 50, zipf: 0}, writes: {rate: 5, zipf: 0},
+			transactions: {groups: 15, zipf: 0, writes: 300, snapshots: 300}`), check.TornSnapshot},
 		{"limit", small(strings.Replace(ordinary, "origin_limit: 1000", "origin_limit: 20", 1) + "duration_s: 2"), check.OriginLimit},
-		// Each write leaves a large body unchanged, so the stream cannot carry the row, and the
-		// next write races with its refill.
-		{"fence", small(`origin_limit: 4000, duration_s: 5,
-			data: {active: 2, cold: 0, absent: 0, row_bytes: [{share: 1, min: 20000, max: 20000}]},
-			reads: {rate: 2000, zipf: 0}, writes: {rate: 150, zipf: 0, body_share: 0}`), check.ReadYourWrites},
+		// Each write leaves a large body unchanged, so the stream cannot bring back an evicted row, and the next write races with its refill.
+		{"fence", crowded("duration_s: 5, reads: {rate: 1000, zipf: 0}, writes: {rate: 300, zipf: 0, body_share: 0}"), check.ReadYourWrites},
 	} {
 		t.Run(c.flaw, func(t *testing.T) {
 			t.Setenv("FRESHET_FLAW", c.flaw)
