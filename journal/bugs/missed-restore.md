@@ -18,3 +18,7 @@ A node remembers the runs whose entries it has taken across a failover. It reloa
 
 ## Test
 `TestANodeThatMissedARestoreAndSeesAFailoverGivesNoDiscardedRow` failed in 9 of 40 seeds. It was not played on real servers.
+
+## In release 0.5
+A second reader (a model) played this history in 0.5's simulator. With or without scouts, it gave an older row with no `LOST` in 21 of 40 seeds, and a variant gave stale reads of a surviving write in 31 of 150.
+With the fix, about 4,000 seeds of such variants had no violation. With scouts they give many needless alarms: 1,915 reads in 200 seeds, against 10 without.
