@@ -35,7 +35,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 | [Writes, migrations or restores were blocked](#writes-migrations-or-restores-were-blocked) | 35 |
 | [Needless refusals, delays and refills](#needless-refusals-delays-and-refills) | 200 |
 | [Memory, connections and load on the database](#memory-connections-and-load-on-the-database) | 65 |
-| [Settings, marks and membership](#settings-marks-and-membership) | 44 |
+| [Settings, marks and membership](#settings-marks-and-membership) | 45 |
 | [Misleading messages and docs](#misleading-messages-and-docs) | 53 |
 | [Tests and rigs](#tests-and-rigs) | 32 |
 
@@ -907,6 +907,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [forgotten-home](forgotten-home.md): After a power cut, over 16 nodes took their own slots for another cluster's
 - [J203](J203.md): A mark ended when its member restarted
 - [J212](J212.md): A reload took a certificate that nobody trusted
+- [late-watchers](late-watchers.md): A few of a million watchers were told late (open)
 - [N39](N39.md): After etcd had been restored, an unedited file undid a change
 - [N40](N40.md): A keeper without etcd imposed its old `tables` on the other nodes
 - [N50](N50.md): Removing one member ended another's mark
