@@ -152,3 +152,8 @@ Five generators lost so much CPU time to their hosts that they sent calls up to 
 | Cores: nodes; generators; probes; writers | 35; 41; 6.6; 41 | |
 
 A warm node took about 1.6 cores. So these machines need more generators, and the zone's cost is still its failovers.
+
+## The restart again, with thirty generators
+
+**The question.** Three fixes to how a restarted node holds its clients came after the only real restart, and starved generators blurred it. What does it cost now, and where does a loading node spend the 4 to 10 s that take 1.5 s on one machine?
+That gap showed only with twenty nodes, 192 members and the whole load.
