@@ -20,7 +20,6 @@ import (
 	"github.com/freshet/freshet/internal/lab/bench/fleet"
 	"github.com/freshet/freshet/internal/lab/bench/report"
 	"github.com/freshet/freshet/internal/lab/bench/rig"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/bintest"
 	"github.com/freshet/freshet/internal/lab/sandbox/ports"
 )
@@ -76,6 +75,9 @@ func run(t *testing.T, l bench.Local) *report.Result {
 	return result
 }
 
+// failed is the opposite of Pass, but for a run whose only failure is that this machine did not keep time.
+func failed(result *report.Result) bool { return result.Verdict == report.Failed }
+
 func TestEachMissingRuleShowsAsItsViolation(t *testing.T) {
 	const lag = ordinary + "duration_s: 4, faults: [{at_s: 0, do: stream_delay, shards: [0], delay_s: 4, for_s: 4}]"
 	for _, c := range []struct {
@@ -95,14 +97,14 @@ func TestEachMissingRuleShowsAsItsViolation(t *testing.T) {
 	} {
 		t.Run(c.flaw, func(t *testing.T) {
 			t.Setenv("FRESHET_FLAW", c.flaw)
-			if result := run(t, bench.Local{Workload: c.workload}); result.Pass || result.Findings.Counts[c.want] == 0 {
+			if result := run(t, bench.Local{Workload: c.workload}); !failed(result) || result.Findings.Counts[c.want] == 0 {
 				t.Errorf("want a violation of %s:\n%s", c.want, result)
 			}
 		})
 	}
 }
 
-// Whole runs take turns: a run passes only if its generator keeps time, and two cores cannot carry several.
+// Whole runs take turns, since two cores cannot carry several.
 func TestWritesAreFollowedThroughFailoverBulkAndMove(t *testing.T) {
 	result := run(t, bench.Local{Shards: 2, Driving: bench.Driving{Blocking: true}, Workload: small(ordinary + `duration_s: 7, faults: [
 		{at_s: 0, do: bulk_txn, shard: 1, rows: 2100, hold_s: 0.2},
@@ -111,7 +113,7 @@ func TestWritesAreFollowedThroughFailoverBulkAndMove(t *testing.T) {
 		{at_s: 3, do: add_column, shards: [0, 1]},
 		{at_s: 4, do: node_kill, node: hottest, shard: 0}]`)})
 	writes := result.Series[0].Writes
-	if !result.Pass || result.Findings.Linearized == 0 || writes[len(writes)-1] == 0 {
+	if failed(result) || result.Findings.Linearized == 0 || writes[len(writes)-1] == 0 {
 		t.Errorf("shard 0's writes by second: %v\n%s", writes, result)
 	}
 }
@@ -128,7 +130,6 @@ func TestWatchesKeepTheirPromiseThroughFailoverBulkAndMove(t *testing.T) {
 	}
 }
 
-// This is a test of answers. Pass would also ask whether the machine let the generator keep time.
 func TestLookupsAndSnapshotsStayRightThroughFailoverBulkAndMove(t *testing.T) {
 	handlers := strings.Replace(ordinary, "multi_share: 0.2", "multi_share: 0.2, chain_share: 0.1", 1)
 	result := run(t, bench.Local{Shards: 2, LocalReads: runtime.GOOS == "linux", Driving: bench.Driving{Apps: 2}, Workload: small(handlers + `
@@ -156,7 +157,7 @@ func TestSessionsTravelBetweenApplications(t *testing.T) {
 	if result.Latency["hit"].Count == 0 || result.Latency["miss"].Count == 0 || result.Periods[0].Bare.Count == 0 {
 		t.Errorf("the breakdown lacks a part:\n%s", result)
 	}
-	if store := result.CPU.Store; !result.Pass || result.Latency["chain"].Count == 0 || store.Probes == 0 || store.Fills == 0 {
+	if store := result.CPU.Store; failed(result) || result.Latency["chain"].Count == 0 || store.Probes == 0 || store.Fills == 0 {
 		t.Errorf("got\n%s", result)
 	}
 }
@@ -165,7 +166,7 @@ func TestWritesThatAnAsynchronousFailoverLosesAreNoViolation(t *testing.T) {
 	result := run(t, bench.Local{Store: rig.Store{Replicas: 1, Async: true}, Workload: small(ordinary + `duration_s: 9, faults: [
 		{at_s: 0, do: replica_loss, shard: 0},
 		{at_s: 0.7, do: primary_crash, shard: 0, promote_after_s: 0.3}]`)})
-	if f := result.Findings; !result.Pass || f.LostRows == 0 || f.ToldLost == 0 {
+	if f := result.Findings; failed(result) || f.LostRows == 0 || f.ToldLost == 0 {
 		t.Errorf("got\n%s", result)
 	}
 }
@@ -176,18 +177,30 @@ func TestApplicationsReadTheirNodesMemoryThroughItsLoss(t *testing.T) {
 	}
 	result := run(t, bench.Local{LocalReads: true, Driving: bench.Driving{Apps: 2},
 		Workload: small(ordinary + "duration_s: 4, faults: [{at_s: 1, do: node_kill, node: 0, for_s: 1}]")})
-	if !result.Pass || result.Local == 0 || result.Local >= 1 {
+	if failed(result) || result.Local == 0 || result.Local >= 1 {
 		t.Errorf("got\n%s", result)
 	}
 }
 
 func TestHostsAndGeneratorsThatNeverTalkMakeOneRun(t *testing.T) {
-	result, err := runApart(t, 0)
-	if err != nil {
-		t.Fatal(err)
+	checkApart(t, runApart(t, 0))
+}
+
+// A pause stands in for a machine that has no processor to spare.
+func TestARunWhoseGeneratorIsPausedIsLateAndNoWorse(t *testing.T) {
+	result := runApart(t, time.Second)
+	if result.Pass || result.Verdict != report.Late {
+		t.Errorf("the verdict is %s:\n%s", result.Verdict, result)
 	}
+	checkApart(t, result)
+}
+
+func checkApart(t *testing.T, result *report.Result) {
+	t.Helper()
+	// Calls count in the second in which they were due, however late they were sent.
+	allAsked := result.ReadsPerSecond >= 900 && result.ReadsPerSecond <= 1100
 	writes := result.Series[0].Writes
-	if !result.Pass || result.Findings.HandedOver == 0 || result.OriginPeak == 0 || result.ReadsPerSecond < 900 || result.ReadsPerSecond > 1100 || writes[len(writes)-1] == 0 {
+	if failed(result) || result.Findings.HandedOver == 0 || result.OriginPeak == 0 || !allAsked || writes[len(writes)-1] == 0 {
 		t.Errorf("writes by second: %v\n%s", writes, result)
 	}
 	if result.Periods[0].Bare.Count == 0 {
@@ -198,19 +211,8 @@ func TestHostsAndGeneratorsThatNeverTalkMakeOneRun(t *testing.T) {
 	}
 }
 
-// A pause stands in for a machine that has no processor to spare.
-func TestARunPassesThoughAGeneratorIsKeptWaitingForAProcessor(t *testing.T) {
-	result, broken := runApart(t, time.Second)
-	if broken == nil && result.Findings.Total() > 0 {
-		t.Fatalf("got\n%s", result)
-	} else if broken == nil && !result.Pass {
-		broken = fmt.Errorf("a run with no violation fails:\n%s", result)
-	}
-	knownbug.Expect(t, "K13", broken)
-}
-
 // runApart plays three hosts and two generators, of which one is paused for a stall in the middle.
-func runApart(t *testing.T, stall time.Duration) (*report.Result, error) {
+func runApart(t *testing.T, stall time.Duration) *report.Result {
 	const portsNeeded = 14
 	base := 12000
 	for !ports.AreFree("127.0.0.1", base, portsNeeded) {
@@ -252,11 +254,15 @@ func runApart(t *testing.T, stall time.Duration) (*report.Result, error) {
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, err
+		t.Fatal(err)
 	}
 	whole, err := report.Merge(records)
 	if err != nil {
-		return nil, err
+		t.Fatal(err)
 	}
-	return report.Judge(whole)
+	result, err := report.Judge(whole)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return result
 }

@@ -59,7 +59,7 @@ func (res *Result) costFaults(w *workload.Workload) {
 			if run.Error != "" {
 				res.fail("%s at %g s failed: %s", f, f.At, run.Error)
 			} else if run.Started > f.At+startSlack {
-				res.fail("%s at %g s started only at %.1f s", f, f.At, run.Started)
+				res.fallBehind("%s at %g s started only at %.1f s", f, f.At, run.Started)
 			}
 			if f.Do == workload.BulkTxn || f.Do == workload.AllNodesRestart {
 				end = max(end, run.Ended)

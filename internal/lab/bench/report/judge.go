@@ -13,7 +13,9 @@ import (
 // Result is the verdict on a run. Figures leave out warm-up; violations and OriginPeak do not.
 type Result struct {
 	Name string `json:"name"`
-	Pass bool   `json:"pass"`
+	// Pass says that the Verdict is Passed.
+	Pass    bool    `json:"pass"`
+	Verdict Verdict `json:"verdict"`
 	// Failures gives every reason, besides violations, why the run is no pass.
 	Failures   []string       `json:"failures"`
 	Violations int            `json:"violations"`
@@ -84,7 +86,7 @@ func Judge(r *Record) (*Result, error) {
 	t, end := r.Traffic, w.Duration.Duration()
 	total := t.Sum(AllShards, 0, end)
 	res := &Result{
-		Name: w.Name, Failures: append([]string{}, r.Problems...), Record: r,
+		Name: w.Name, Verdict: Passed, Failures: []string{}, Record: r,
 		Absorbed: r.absorbed(AllShards, 0, end), Refused: ratio(total.Refused, total.Asked), Local: ratio(r.LocalReads.Local, r.LocalReads.All),
 		P50: t.Latencies[Single].Percentile(50), P99: t.Latencies[Single].Percentile(99), MultiP99: t.Latencies[Multi].Percentile(99),
 		OriginLimit:     w.OriginLimit,
@@ -92,6 +94,9 @@ func Judge(r *Record) (*Result, error) {
 		WritesPerSecond: ratio(total.Writes-total.Unacknowledged, end.Seconds()),
 		CPU:             r.CPU, ReadsPerCore: ratio(total.Asked-total.Refused, r.CPU.Nodes+r.CPU.Bench),
 		Latency: map[string]Latency{}, Faults: []FaultCost{},
+	}
+	for _, problem := range r.Problems {
+		res.fail("%s", problem)
 	}
 	for class := range classes {
 		res.Latency[class.String()] = t.Latencies[class].Summary()
@@ -107,8 +112,7 @@ func Judge(r *Record) (*Result, error) {
 		res.checkExpect(e, &t.Windows[i], cmp.Or(e.To, w.Duration))
 	}
 	res.judgeWatches(w)
-	res.Violations = res.Findings.Total()
-	res.Pass = res.Violations == 0 && len(res.Failures) == 0
+	res.conclude()
 	return res, nil
 }
 
@@ -122,10 +126,6 @@ func ratio[A, B int64 | float64](a A, b B) float64 {
 func (r *Record) absorbed(covers func(int) bool, from, to time.Duration) float64 {
 	c := r.Traffic.Sum(covers, from, to)
 	return ratio(float64(c.Asked-c.Refused)-r.originReads(covers, from, to), c.Asked)
-}
-
-func (res *Result) fail(format string, args ...any) {
-	res.Failures = append(res.Failures, fmt.Sprintf(format, args...))
 }
 
 // followShards builds the series, and checks the origin limit in every second, whenever it starts.
@@ -163,7 +163,7 @@ func (res *Result) checkLoad(w *workload.Workload, total Counts) {
 		res.fail("no read was answered")
 	}
 	if behind := ratio(t.Behind, t.Calls); behind > 0.01 {
-		res.fail("the generator could not keep up: %.1f%% of its calls were sent over %v late; lower --scale", 100*behind, SendSlack)
+		res.fallBehind("the generator could not keep up: %.1f%% of its calls were sent over %v late; lower --scale", 100*behind, SendSlack)
 	}
 	var calm Counts
 	faults := w.Timetable(r.Run.Shards, r.Run.Nodes)

@@ -137,23 +137,68 @@ func TestExpectsCoverTheirOwnShardsAndTimes(t *testing.T) {
 
 func TestARunThatProvesTooLittleIsNoPass(t *testing.T) {
 	const fault = ", faults: [{at_s: 5, do: node_add}]"
-	for want, spoil := range map[string]func(*report.Record){
-		"did not run":                 func(r *report.Record) { r.Faults = nil },
-		"failed: no ports":            func(r *report.Record) { r.Faults[0].Error = "no ports" },
-		"started only at":             func(r *report.Record) { r.Faults[0].Started = 8 },
-		"generator could not keep up": func(r *report.Record) { r.Traffic.Behind = r.Traffic.Calls / 50 },
-		"only 1 of the run's 2":       func(r *report.Record) { r.Run.Hosts = 1 },
-		"store could not keep up": func(r *report.Record) {
+	for _, c := range []struct {
+		failure string
+		verdict report.Verdict
+		spoil   func(*report.Record)
+	}{
+		{"started only at", report.Late, func(r *report.Record) { r.Faults[0].Started = 8 }},
+		{"generator could not keep up", report.Late, func(r *report.Record) { r.Traffic.Behind = r.Traffic.Calls / 50 }},
+		{"did not run", report.Failed, func(r *report.Record) { r.Faults = nil }},
+		{"failed: no ports", report.Failed, func(r *report.Record) { r.Faults[0].Error = "no ports" }},
+		{"only 1 of the run's 2", report.Failed, func(r *report.Record) { r.Run.Hosts = 1 }},
+		{"no audit", report.Failed, func(r *report.Record) { r.Problems = []string{"no audit"} }},
+		{"store could not keep up", report.Failed, func(r *report.Record) {
 			for range 1000 {
 				r.Traffic.Write(time.Second, 0, report.Unanswered)
 			}
-		},
+		}},
 	} {
 		r := record(t, fault, quick)
 		r.Faults = []report.FaultRun{{Started: 5}}
+		c.spoil(r)
+		result := judge(t, r)
+		if len(result.Failures) != 1 || !strings.Contains(result.Failures[0], c.failure) {
+			t.Errorf("want one failure, with %q:\n%s", c.failure, result)
+		}
+		if result.Pass || result.Verdict != c.verdict {
+			t.Errorf("%s: the verdict is %s, want %s:\n%s", c.failure, result.Verdict, c.verdict, result)
+		}
+	}
+}
+
+func TestARunIsLateOnceOverOneCallInAHundredIs(t *testing.T) {
+	for _, c := range []struct {
+		calls int
+		delay time.Duration
+		want  report.Verdict
+	}{
+		// The record has 6,000 calls that were on time.
+		{60, report.SendSlack + 1, report.Passed},
+		{61, report.SendSlack + 1, report.Late},
+		{6000, report.SendSlack, report.Passed},
+	} {
+		r := record(t, "", quick)
+		for range c.calls {
+			r.Traffic.Sent(time.Second, c.delay)
+		}
+		if result := judge(t, r); result.Verdict != c.want || result.Pass != (c.want == report.Passed) {
+			t.Errorf("%+v: the verdict is %s:\n%s", c, result.Verdict, result)
+		}
+	}
+}
+
+func TestLatenessHidesNoOtherFailure(t *testing.T) {
+	for name, spoil := range map[string]func(*report.Record){
+		"a violation":            func(r *report.Record) { r.Findings.Add(check.ReadYourWrites, "an old row") },
+		"a failure found before": func(r *report.Record) { r.Run.Hosts = 1 },
+		"a failure found after":  func(r *report.Record) { r.Run.Workload = base + ", watches: {count: 1}}" },
+	} {
+		r := record(t, "", quick)
+		r.Traffic.Behind = r.Traffic.Calls
 		spoil(r)
-		if result := judge(t, r); result.Pass || len(result.Failures) != 1 || !strings.Contains(result.Failures[0], want) {
-			t.Errorf("want a failure with %q:\n%s", want, result)
+		if result := judge(t, r); result.Verdict != report.Failed {
+			t.Errorf("with %s, the verdict is %s:\n%s", name, result.Verdict, result)
 		}
 	}
 }

@@ -107,7 +107,11 @@ func (res *Result) String() string {
 	for _, reason := range reasons[:min(len(reasons), 4)] {
 		line("error", "%d times: %s", counts[reason], reason)
 	}
-	line("FAIL", "%d violations, %d other failures", res.Violations, len(res.Failures))
+	if res.Verdict == Late {
+		line("FAIL", "0 violations, but the bench did not keep to its schedule on this machine")
+	} else {
+		line("FAIL", "%d violations, %d other failures", res.Violations, len(res.Failures))
+	}
 	return b.String()
 }
 
