@@ -49,6 +49,8 @@ These rarer costs add to [the table in the manual](../docs/tables.md#schema-chan
 
 - A newly cached table keeps rows for under 2 s at a time, until the transactions that were already writing to it end. So may one whose types or publication an open transaction has changed, or that gained a partition beside another table's long migration.
 - A transaction over `logical_decoding_work_mem` that was open during a migration may empty the table when it commits.
+- A new enum label drops nothing, unless the key or a range uses the enum. `REINDEX` of a key's index drops at most lists and absent keys.
+- Dropping a column that precedes the key, renaming an enum label, changing a composite type and moving a partition each drop all of the table's entries.
 - A volatile default rewrites the table, and widening a partitioned table's key replaces its primary key. Both drop all of its entries.
 - With no event triggers, a partitioned table's row is reloaded after each write, and the whole table after a migration.
 - Stored generated columns work, but before PostgreSQL 18 each write to such a row costs a miss.

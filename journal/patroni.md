@@ -63,5 +63,8 @@ These add to [the manual](../docs/patroni.md).
 - Patroni 3.0.2 has undone a failover on a recent etcd too, after its primary was paused past the `ttl`.
 - A server that only starts as a primary may have been deposed. The callback admits it if the file's `patroni` addresses say that it is the leader or, under `members`, if the record names it.
 - Patroni promotes a crashed primary again. A superuser's set-up leaves a mark on the disk, with which that server admits itself. It needs the callback after a recursive `chown`, such as Kubernetes' `fsGroup`, with a new host name, port or path, and in [a few other cases](interlock-sql.md#the-disks-mark). `freshet doctor` warns of a mark that would not work.
+- A replica that is both added and promoted while no node runs needs a node to start. One that is promoted before it was added, and that no other member follows, needs `freshet promoted`.
+- If a listed Patroni is down when a shard is new, its record is doubted, or a node without etcd starts, reads are refused until `freshet promoted`.
+- If the only member left had been removed before the nodes restarted, list it under `members`, reload, and go back to `patroni`.
 - Nodes ask Patroni every 2 s. Narrowing `patroni.hosts` removes no member.
 - A member is removed once Patroni has dropped it, it is silent, and no commit can wait for it. The last replica stays listed, and so does one that is marked out. A mark stays with the member's name at any address, until `freshet member in`. `freshet status` says what holds a change up.
