@@ -139,3 +139,4 @@ ones are in [docs/performance.md](../docs/performance.md).
 | [cost-of-fixes](cost-of-fixes.md) | What did the fixes since def741c cost? |
 | [recorded-tokens](recorded-tokens.md) | What makes `LOST` exact for a writer? |
 | [caveats](caveats.md) | Which of the manual's warnings could be closed in code? |
+| [manual](manual.md) | How was the manual shortened, and which rare cases left it? |

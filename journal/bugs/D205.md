@@ -27,3 +27,6 @@ It would not help if no node ran, which is the usual way to miss a primary's end
 
 ## Test
 `TestAStandbyThatIsListedLongAfterItsFailoverIsAdmitted` and `TestAStandbyThatIsListedAfterItsFailoverAndTheNodesRestartIsAdmitted` failed before. `TestAStandbyThatIsListedAfterAFailoverThatNoNodeSawIsAdmitted` is expected to fail.
+
+## The open cases, as users meet them
+A failover to a standby that was unlisted or out of reach needs `freshet promoted`, if no node ran or etcd was down when the primary stopped, and a node first sees it over 2 s late. So does one whose promotion cannot be dated, as without a superuser's set-up once that server has restarted.

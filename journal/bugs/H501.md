@@ -21,3 +21,6 @@ None.
 
 ## Test
 `TestARestartThatFindsNoStatisticsLosesNothing` and `TestACrashInANewSegmentAndARestartThatNoNodeSawLoseNothing` fail without the fixes. The latter is expected to once a segment is deleted or overwritten.
+
+## The open cases, as users meet them
+A crash and a restart with no write and no node between them pass for `pg_resetwal`, and earlier tokens get `LOST`, if a segment of the WAL since the last token has been deleted or overwritten. So does a stop with too little disk to save the statistics, if the WAL is archived and no write follows before a checkpoint. Without a superuser's set-up, any new segment is enough.

@@ -124,3 +124,6 @@ No real virtual machine was rolled back.
 ## A keeper that is lost while nodes still join (open)
 `TestARowThatWasJustFilledOutlivesALapse` lost its entry in 6 of the 600 seeds from 22,001,000. In seed 22001108, which also fails at e1e8f7cc, a keeper is killed before the other nodes are active. It was traced no further.
 `TestARowOutlivesAKeeperThatIsKilledWhileNodesStillJoin` runs 100 seeds from there. Three show the bug, and ten may.
+
+## The open cases, as users meet them
+A shard's entries are dropped, although they may be right, if all its servers restart at once, if a keeper is lost in a cluster's first seconds, if Patroni restarts a crashed primary and no current replica follows it within 1.5 s, if it fails over while a keeper reaches neither the old primary nor the new, or if a failover breaks both streams and discards log that the nodes had applied.

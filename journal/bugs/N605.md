@@ -20,3 +20,6 @@ Such a response is marked `no-store`, and its caller sheds no part until the tok
 
 ## Test
 `TestATokenThatOutgrowsAProxysResponseReachesItsCaller`. `TestOneRequestsWritesAndReadsOf48ShardsPassAProxy` is expected to fail.
+
+## The open cases, as users meet them
+`Middleware`'s token outgrows nginx's 4 KB, which answers 502, if one request changes the session's position on about 60 shards, or writes and reads about 40. Under `rollout`, so can a session that is active on about 48. Raise `proxy_buffer_size`.

@@ -41,3 +41,7 @@ An overlapping response that has a new position waits for up to 50 ms. Reads of 
 ## Test
 `TestOverlappingResponsesLeaveEveryPositionInCookiesThatAProxyTakes`, `TestAHundredCookiesGoInResponsesThatAProxyTakes` and `TestAPollThatOverlapsAWriteDoesNotLoseItsToken`.
 `TestOverlappingResponsesOfManyProcessesLeaveCookiesThatAProxyTakes` is expected to fail.
+
+## The open cases, as users meet them
+With `CookieMiddleware`, each process that answers a browser's overlapping requests can leave a cookie, of about 50 bytes for each shard that they wrote, saw change or queried under `rollout`. About 150 such positions at once outgrow nginx's 8 KB, which then refuses that browser until its cookies are cleared.
+Use [the script](../../examples/browser/session.mjs) on such pages, or send each browser to one process.

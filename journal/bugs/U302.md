@@ -37,3 +37,7 @@ The alarm is the only safe answer:
 | B is promoted out of reach. A session writes at 150, and gets no record. The log goes on to 300, where C is promoted. | The same, but B and the replica that had 150 are put back to copies from 120. Writes that leave no note take the log to 300. |
 
 The token, the forks and the notes are the same, and no node heard from B.
+
+## The open cases, as users meet them
+If a primary crashes or fails over with no node running, as in a power cut of both, or all nodes restart afterwards with no etcd, tokens past its last recorded one get `LOST`. So do they after `pg_upgrade`, if the node restarts with no etcd. If its run left no note, as under `interlock: off`, such a restart can be enough. Keep a node running.
+Even then it can happen if nodes cannot read the primary's WAL and it crashed just as a burst of writes began, after a recovery in single-user mode that no promotion follows, if a run's only write was to commit what an earlier one had prepared, or if a run began and ended within a second of the last, or under `interlock: off` before any node had reached it.

@@ -16,3 +16,6 @@ None was tried. The lock closes [a hole](nodes-code.md), which is worse, so it s
 
 ## Test
 `TestTwoTablesWithTheNodesCodeAreMigratedSideBySide` is expected to fail.
+
+## The open cases, as users meet them
+If two tables of another owner use code that belongs to the nodes' role, a transaction that migrates one and then uses the other can deadlock with the other's migration. Run the failed one again, or give that code to a superuser.

@@ -26,3 +26,6 @@ While a table is unpublished, `VALIDATE CONSTRAINT` on a partition can still dea
 `TestCommandsOnAnUnpublishedTableAndItsPartitionDoNotDeadlock` and `TestAPartitionIsLoadedWhileItsTableGetsItsKeyAndTriggers` stage each cycle, and fail without the fix. So do `TestATableIsPublishedWhileItsBirthmarkIsRestored` and `TestAPartitionsTriggerIsRestoredBesideItsPublishedTablesForeignKey`, and so did `TestAPartitionedTableIsRestoredInParallel`.
 160 restores of three tables with sub-partitions, foreign keys and triggers, by 3 to 9 jobs on PostgreSQL 16 and 18, had no error.
 `TestAPartitionIsMadeUnfitBesideItsTablesMigration` is expected to fail. To lock ahead for such commands too was not tried.
+
+## The open cases, as users meet them
+DDL on a partitioned table can deadlock with a command that makes one of its partitions unfit to cache, such as `SET UNLOGGED`, or validates a constraint there while the table is unfit. Run the failed one again.

@@ -19,3 +19,6 @@ If the log cannot be read, a restore of a running copy or a failover that loses 
 
 ## Test
 `TestACopyFromEarlyInTheRunThatPassesATokenOutOfReachIsReported` got the older row without the fix. `TestWhereTheLogCannotBeReadARunThatLacksMuchAppliedLogMayBeACopys` fails without its second half.
+
+## The open cases, as users meet them
+If nodes cannot read the WAL, tokens past the last recorded one get `LOST` after a running primary's snapshot is restored, or after a failover that loses more than a WAL file and the last seconds' writes. Allow [scouts](../../docs/lag.md#allowing-it).

@@ -31,3 +31,6 @@ A few more fills when a member dies.
 `TestAMissThatIsUnderWayOutlivesAMemberAndEtcdsLeader` failed before. `TestAFillThatNoProbeConfirmsIsRepeated` now silences the replica too, since its answer would confirm the fill.
 A tester (a model) took out most conditions of the replica's confirmation, and no test failed. `TestAReplicaConfirmsItsOwnFillOnlyIfNothingSpeaksAgainstIt` now fails without any one of them.
 Expected to fail: `TestMissesGoOnWhileAMemberIsLostAndEtcdElectsALeader`.
+
+## The open cases, as users meet them
+If a member is lost together with etcd's leader, as with a zone, misses that begin after the first 0.3 s wait for the election, and some are refused. Under `acks: quorum` they wait only once it has taken over a second. Lower etcd's `election-timeout`.

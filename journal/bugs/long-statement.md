@@ -21,3 +21,6 @@ Beside a long statement, a session's first query waits for up to 3 s.
 While no node answers any read, nothing rules out a stalled commit: the primary shows the same locks, query and lack of a wait for both. `TestASessionFallsBackBesideALongStatement` is expected to fail. Its primary is real, and a fake node refuses the read.
 
 Other signs were thought through, and not built. `pg_xact_status` calls both in progress. The row's `xmax` does not show an insert. A backend's CPU time takes a superuser and Linux, and a commit of many subtransactions uses some too.
+
+## The open cases, as users meet them
+While a long statement that has written runs on a primary, and no node answers, `rollout` refuses the queries of a session that has just seen a change there. It also refuses one that moves from a replica to that primary, while their answers differ or its query does not ask `NeedsPrimary`. Split such jobs into short statements.

@@ -14,3 +14,6 @@ No new change. K8 lists the evidence that was tried. A commit that waits is not 
 
 ## Test
 `TestWithoutASuperusersSetUpAReloadThatChangesNothingKeepsTheQuorum` is expected to fail.
+
+## The open cases, as users meet them
+If the set-up was not a superuser's, each reload of a quorum's primary makes reads need that primary until a keeper has seen a checkpoint and a later commit. So does a restart of both keepers at once. Run `CHECKPOINT` twice.

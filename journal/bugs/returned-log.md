@@ -36,3 +36,7 @@ Needless alarms after a second restore, each once.
 
 ## Test
 `TestAWriteThatASecondRestoreBringsBackIsNotLost` was expected to fail, and passes. `TestARestartAfterLogThatNoNodeSawLosesNothing` has a token with no record, and is expected to fail. `TestALogThatReturnsDiscardsWhatTheCopyWrote` checks that no loss is passed over.
+
+## The open cases, as users meet them
+Writes that a restore discarded are reported even if a second restore or a failover brings them back. Until the new log has outgrown the discarded one, so can a restart that no node saw coming.
+If the nodes go back and forth twice between a primary and a restored copy, so are writes from before the copy.
