@@ -11,11 +11,11 @@ The README and `docs/` had 29,895 words by `wc -w` at d043d1c0, and a new user (
 | One known issue for each cause and remedy, with a link to each bug in place of its conditions | 1,530 |
 | Rewording the guarantees, and linking to rules that another page states | 360 |
 | Leaving version 1 of the client protocol, and two frames that only the Go client reads, to their codec. A new client needs neither. | 340 |
-| Rewording the other 26 pages, and removing what two pages both said | 740 |
-| Moving rare cases from those pages to the journal, and removing more repeats | 600 |
+| Rewording the other 26 pages, and removing what two pages both said | 690 |
+| Moving rare cases from those pages to the journal, and removing more repeats | 640 |
 
-We expected 1,500 words from rewording the other pages, and got half: a sentence that names its subject is seldom shorter. The guarantees cannot shrink much, since to drop an exception makes a promise stronger.
-One page for both Node.js and Python would have saved about 170 words. It was not built, since each reader wants one language.
+We expected 1,500 words from rewording the other pages, and got under half: a sentence that names its subject is seldom shorter. The guarantees cannot shrink much, since to drop an exception makes a promise stronger.
+One page for both Node.js and Python would have saved an estimated 170 words. It was not built, since each reader wants one language.
 
 Some words had two meanings. A *record* is now only etcd's entry, and a token is *recorded* or *unrecorded*. Rows *refill*, and only settings are *reloaded*. *Note*, *deposed* and *seizure* are gone. [The glossary](../docs/architecture.md#words) has the rest.
 
