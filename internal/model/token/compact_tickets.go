@@ -40,7 +40,10 @@ func dropCoveredTickets(parts []Part) []Part {
 			return order
 		}
 		// A part can cover only those that come before it.
-		return cmp.Or(cmp.Compare(a.Mark(), b.Mark()), cmp.Compare(a.ID, b.ID), cmp.Compare(b.Oldest(), a.Oldest()),
+		if a.Mark() != b.Mark() {
+			return cmp.Compare(a.Mark(), b.Mark())
+		}
+		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(b.Oldest(), a.Oldest()),
 			cmp.Compare(a.Kind, b.Kind), bytes.Compare(b.Key, a.Key), cmp.Compare(a.End, b.End))
 	})
 	kept := parts[:0]
@@ -60,11 +63,11 @@ func dropCoveredTickets(parts []Part) []Part {
 func coveredBy(part *Part, later []Part) bool {
 	const asked = 16
 	for i := range min(len(later), asked) {
-		if later[i].Covers(part) {
+		if later[i].coversInEra(part) {
 			return true
 		}
 	}
-	return len(later) > asked && later[len(later)-1].Covers(part)
+	return len(later) > asked && later[len(later)-1].coversInEra(part)
 }
 
 // foldTickets leaves so many tickets of each era at most.

@@ -182,3 +182,23 @@ func TestAReadByAServiceThatMakesNoNotesOutlastsAnOverlappingPoll(t *testing.T) 
 		}
 	}
 }
+
+// While a stream is late, a session's tickets stay pending, and each answer brings all of them back.
+func BenchmarkAnswerWithManyTickets(b *testing.B) {
+	var session token.Session
+	var underWay [8]token.Sent
+	for id := range 32 {
+		_ = session.Add(ticketOf(0, 1, 1+id, ""))
+		underWay[id%len(underWay)] = session.Begin()
+	}
+	for b.Loop() {
+		var s token.Session
+		for _, sent := range underWay {
+			_ = s.Add(sent.Text)
+			s.Begin()
+		}
+		for _, sent := range underWay {
+			s.Advance(token.Sent{}, []byte(sent.Text))
+		}
+	}
+}

@@ -48,7 +48,11 @@ func (p *Part) Oldest() ID {
 // MayReplace reports whether a ticket is of the same log and epoch as another, and binds every read that the other does.
 // A client then needs no node to drop the other, if that was acknowledged before p was asked for and was not a prepared transaction's.
 func (p *Part) MayReplace(other *Part) bool {
-	return p.IsTicket() && other.IsTicket() && compareEras(p, other) == 0 && (len(p.Key) == 0 || string(p.Key) == string(other.Key))
+	return p.IsTicket() && other.IsTicket() && compareEras(p, other) == 0 && p.bindsReadsOf(other)
+}
+
+func (p *Part) bindsReadsOf(other *Part) bool {
+	return len(p.Key) == 0 || string(p.Key) == string(other.Key)
 }
 
 // Covers reports whether a session that holds one ticket can do without another.
@@ -59,10 +63,13 @@ func (p *Part) MayReplace(other *Part) bool {
 //  1. B is prepared. A commits, and then B does.
 //  2. A failover loses both commits, and keeps B as prepared.
 //  3. B's coordinator commits it again. B is now kept, and A is lost.
-func (p *Part) Covers(other *Part) bool {
+func (p *Part) Covers(other *Part) bool { return p.MayReplace(other) && p.coversInEra(other) }
+
+// coversInEra is Covers for two tickets that are known to be of one era.
+func (p *Part) coversInEra(other *Part) bool {
 	hasItsIDs := p.Oldest() <= other.Oldest() && other.ID <= p.ID && p.Mark() >= other.Mark()
 	switch {
-	case !p.MayReplace(other):
+	case !p.bindsReadsOf(other):
 		return false
 	case hasItsIDs:
 		return p.Kind != Pending || other.Kind == Pending // A Pending part would forget the end.
