@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache/fresh"
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -102,6 +104,42 @@ func TestALateNodeWithManyShardsLetsMoreReadsWaitUnlessItsFeedsLag(t *testing.T)
 		lagging := feedsLag(p.now, *p.shards.Load())
 		if few, many := 4*p.pressure.share(4, lagging), 64*p.pressure.share(64, lagging); few != leastAllowance || many != want {
 			t.Errorf("with proofs %v old, four gates would have room for %d reads, and 64 for %d", lag, few, many)
+		}
+	}
+}
+
+func TestALateNodeNarrowsItsGatesOnlyIfMostOfItsFeedsLag(t *testing.T) {
+	const shards = 64
+	for _, c := range []struct {
+		gap          time.Duration
+		laggingFeeds int
+		want         int64
+	}{
+		{late, 0, usualRoom},
+		{late, shards / 2, usualRoom},
+		{late, shards/2 + 1, leastRoom},
+		{onTime, shards, usualRoom},
+	} {
+		f := newLateFeed()
+		f.Configure(f.now, Config{Map: placement.New([]placement.Node{{ID: "n", State: placement.Active}}),
+			Spec: config.Spec{Shards: make([]config.Shard, shards)}})
+		for range 2 * time.Second / c.gap {
+			f.now = f.now.Add(c.gap)
+			for i, s := range *f.shards.Load() {
+				// Each shard sheds some reads, and answers enough for a wide gate.
+				s.counts.shed.Add(1)
+				s.counts.waited.Add(1000)
+				published := *s.feed.Published.Load()
+				published.Horizon = f.now
+				if i < c.laggingFeeds {
+					published.Horizon = f.now.Add(-time.Second)
+				}
+				s.feed.Published.Store(&published)
+			}
+			f.reviewPressure(f.now, true)
+		}
+		if room := f.shard(shards - 1).gate.Load().room; room != c.want {
+			t.Errorf("with ticks %v apart and %d lagging feeds, a gate has room for %d, want %d", c.gap, c.laggingFeeds, room, c.want)
 		}
 	}
 }

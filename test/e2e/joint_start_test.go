@@ -63,11 +63,24 @@ func TestALoadingNodeThatIsAloneKeepsClientsWaitingForThreeSeconds(t *testing.T)
 		began := time.Now()
 		c.startNode(n)
 		defer c.stopNode(n)
-		eventually(t, func() error {
+		eventually(t, func() error { return n.fetch("/v1/status", new(admin.Status)) })
+		reply := make(chan error, 1)
+		var took time.Duration
+		go func() {
 			_, err := call(n.addr, "GET", "trips:1")
-			return complain(isReply(err, "TRYAGAIN"), "GET gave %v", err)
-		})
-		return complain(time.Since(began) >= 3*time.Second, "the node answered after %s", time.Since(began))
+			took = time.Since(began)
+			reply <- err
+		}()
+		// A node that is only slow to start also answers late, but it gives no status meanwhile.
+		statuses := 0
+		for ; len(reply) == 0; time.Sleep(100 * time.Millisecond) {
+			if n.fetch("/v1/status", new(admin.Status)) == nil && len(reply) == 0 {
+				statuses++
+			}
+		}
+		err := <-reply
+		return cmp.Or(complain(isReply(err, "TRYAGAIN"), "GET gave %v", err),
+			complain(took >= 3*time.Second && statuses >= 5, "the node answered after %s, and gave %d statuses first", took, statuses))
 	})
 }
 
