@@ -111,9 +111,9 @@ func (k *Keeper) ScoutEnded(now clock.Instant, id ScoutID) {
 	k.stream.ScoutEnded(now, id)
 }
 
-// Surveyed takes the outcome of a survey, which has no stamp if it failed.
-func (k *Keeper) Surveyed(now clock.Instant, id StreamID, found origin.Surveyed) {
-	k.stream.Surveyed(now, id, found)
+// Surveyed takes the outcome of a survey, which has no stamp if it failed, and the later landmarks that it found.
+func (k *Keeper) Surveyed(now clock.Instant, id StreamID, found origin.Surveyed, also ...origin.Surveyed) {
+	k.stream.Surveyed(now, id, found, also)
 }
 
 // LookedBack takes the outcome of LookBack.

@@ -1,11 +1,14 @@
 package keeper
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -41,5 +44,37 @@ func TestAKeeperJudgesANodesLandmark(t *testing.T) {
 		if got := ask(); got != test.want {
 			t.Errorf("%s: the finding is %v, want %v", name, got, test.want)
 		}
+	}
+}
+
+func TestOneSurveyReadsTheNearbyPlacesOfSavedRowsEarliestFirst(t *testing.T) {
+	const far = 64 << 20
+	s := newScript(config.AcksPrimary, "p")
+	s.samples[0].Held, s.samples[0].Replayed = 2*far, 2*far
+	s.pass(time.Second)
+	answer := func() {
+		request := s.surveys[len(s.surveys)-1]
+		var found []origin.Surveyed
+		for _, through := range append([]wal.LSN{request.Through}, request.Also...) {
+			found = append(found, origin.Surveyed{Landmark: origin.Landmark{Through: through, Stamp: origin.Stamp(through)}})
+		}
+		s.Surveyed(s.now, s.streamID, found[0], found[1:]...)
+		s.Step(s.now)
+	}
+	answer() // The keeper's own landmark.
+	s.surveys = nil
+	for i, through := range []wal.LSN{far, 300, 200, 400, 300} {
+		place := protocol.Place{System: 7, Timeline: 1, Landmark: origin.Landmark{Through: through, Stamp: origin.Stamp(through)}, ScoutFrom: 100}
+		poll := &protocol.Poll{Sent: s.now, Changed: &protocol.ChangedAsk{Number: 1, Place: place, After: through}}
+		s.Receive(s.now, placement.NodeID(fmt.Sprint("node", i)), protocol.Message{Poll: poll})
+	}
+	s.Step(s.now)
+	answer()
+	answer()
+	if len(s.surveys) != 2 || s.surveys[0].Through != 200 || !slices.Equal(s.surveys[0].Also, []wal.LSN{300, 400}) || s.surveys[1].Through != far {
+		t.Errorf("the surveys were %+v", s.surveys)
+	}
+	if len(s.scouted) != 1 {
+		t.Errorf("%d scouts were opened, where the first reaches back far enough for all", len(s.scouted))
 	}
 }

@@ -52,6 +52,7 @@ type script struct {
 	forcedAt clock.Instant
 	// scouted lists the member of each scout that has been opened.
 	scouted []int
+	surveys []origin.SurveyRequest
 }
 
 // newScript starts with the first member as primary, and all of them at position 100.
@@ -88,7 +89,9 @@ func (s *script) WriteRecord(next protocol.Record)      { s.written = &next }
 func (s *script) ForceRecord(int)                       { s.forcedAt = s.now }
 
 // A scout or a survey never starts by itself.
-func (s *script) Survey(StreamID, int, origin.SurveyRequest) {}
+func (s *script) Survey(_ StreamID, _ int, request origin.SurveyRequest) {
+	s.surveys = append(s.surveys, request)
+}
 
 func (s *script) LookBack(int, origin.Lookback, wal.History, wal.LSN) {}
 func (s *script) CloseScout()                                         {}

@@ -76,11 +76,11 @@ const surveyTimeout = 2 * time.Second
 // Survey implements keeper.Effects.
 func (r *runner) Survey(id keeper.StreamID, member int, request origin.SurveyRequest) {
 	r.readLog(member, func(ctx context.Context, target postgres.Target) {
-		found, err := scout.Survey(ctx, target, request)
+		found, also, err := scout.Survey(ctx, target, request)
 		if err != nil {
 			r.logger.Debug("cannot read a landmark of the WAL", "error", err)
 		}
-		r.do(func(now clock.Instant) { r.keeper.Surveyed(now, id, found) })
+		r.do(func(now clock.Instant) { r.keeper.Surveyed(now, id, found, also...) })
 	})
 }
 

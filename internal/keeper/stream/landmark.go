@@ -16,6 +16,8 @@ import (
 const (
 	// A landmark that is this far behind is renewed, before the member removes its file.
 	landmarkSpan = 4 << 20
+	// Nodes that stop together have landmarks close to each other. One survey reads all those within this much log.
+	surveySpan = 4 << 20
 	// Each renewal that fails doubles the pause before the next, since the member logs every refusal.
 	shortestRenewalPause, longestRenewalPause = 2 * time.Second, 10 * time.Minute
 )
@@ -49,13 +51,16 @@ type survey struct {
 	at      clock.Instant
 }
 
-// Surveyed takes the outcome of a survey, which has no stamp if it failed.
-func (rd *Reader) Surveyed(now clock.Instant, id ID, found origin.Surveyed) {
+// Surveyed takes the outcome of a survey, which has no stamp if it failed, and the later landmarks that it found.
+func (rd *Reader) Surveyed(now clock.Instant, id ID, found origin.Surveyed, also []origin.Surveyed) {
 	s := &rd.surveys
 	if id != s.stream || found.Through != s.running {
 		return
 	}
 	s.running, s.ended, s.asked[found.Through] = 0, true, survey{found.Stamp, found.Relayed, now}
+	for _, later := range also {
+		s.asked[later.Through] = survey{later.Stamp, later.Relayed, now}
+	}
 	rd.gaps.logReadable = found.Stamp != 0
 	if found.Stamp != 0 && rd.log.Ready() && found.Through >= rd.log.Base {
 		s.own, s.pause = s.own.Later(found.Landmark), 0
@@ -86,15 +91,14 @@ func (rd *Reader) stepSurveys(now clock.Instant) {
 		return !awaited || outcome.stamp == 0 && outdated
 	})
 	source := rd.ledger.Member(member)
-	unanswered := slices.IndexFunc(gaps, func(gap Gap) bool {
-		_, answered := s.asked[gap.Landmark.Through]
-		return !answered && gap.Landmark.Through <= source.Replayed && (gap.NeedsSurvey || rd.find(gap) == protocol.Pending)
-	})
-	switch {
+	request := origin.SurveyRequest{History: rd.ledger.Leadership.History(), Segment: source.Segment}
+	switch unanswered := rd.unanswered(gaps, source.Replayed); {
 	case !usable:
 		return
-	case unanswered >= 0:
-		s.running = gaps[unanswered].Landmark.Through
+	case len(unanswered) > 0:
+		// The earliest goes first, since a scout that began at a later one would have to begin again.
+		s.running = unanswered[0]
+		request.Also = slices.DeleteFunc(unanswered[1:], func(through wal.LSN) bool { return through > s.running+surveySpan })
 	case wantsRenewal:
 		s.pause = min(max(shortestRenewalPause, 2*s.pause), longestRenewalPause)
 		s.running, s.renewAt = rd.log.Checked, now.Add(s.pause)
@@ -102,7 +106,20 @@ func (rd *Reader) stepSurveys(now clock.Instant) {
 	default:
 		return
 	}
-	rd.effects.Survey(s.stream, member, origin.SurveyRequest{Through: s.running, History: rd.ledger.Leadership.History(), Segment: source.Segment})
+	request.Through = s.running
+	rd.effects.Survey(s.stream, member, request)
+}
+
+// unanswered returns, in order, the positions of the landmarks that wait for a survey and that the member has replayed.
+func (rd *Reader) unanswered(gaps []Gap, replayed wal.LSN) (positions []wal.LSN) {
+	for _, gap := range gaps {
+		_, answered := rd.surveys.asked[gap.Landmark.Through]
+		if !answered && gap.Landmark.Through <= replayed && (gap.NeedsSurvey || rd.find(gap) == protocol.Pending) {
+			positions = append(positions, gap.Landmark.Through)
+		}
+	}
+	slices.Sort(positions)
+	return slices.Compact(positions)
 }
 
 // surveying is as in protocol.FeedState.

@@ -78,7 +78,13 @@ func (r *runner) Survey(id keeper.StreamID, member int, request origin.SurveyReq
 		if !w.setup.NoScouts && !w.isCut(path{from: r.node, member: m}) {
 			found.Stamp = m.Survey(request)
 		}
-		r.handle(func(now clock.Instant) { r.keeper.Surveyed(now, id, origin.Surveyed{Landmark: found}) })
+		var also []origin.Surveyed
+		for _, through := range request.Also {
+			if stamp := m.Survey(origin.SurveyRequest{Through: through, History: request.History}); stamp != 0 && found.Stamp != 0 {
+				also = append(also, origin.Surveyed{Landmark: origin.Landmark{Through: through, Stamp: stamp}})
+			}
+		}
+		r.handle(func(now clock.Instant) { r.keeper.Surveyed(now, id, origin.Surveyed{Landmark: found}, also...) })
 	})
 }
 

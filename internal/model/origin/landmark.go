@@ -37,6 +37,8 @@ type Surveyed struct {
 // SurveyRequest asks for the landmark of a member's log at a position.
 type SurveyRequest struct {
 	Through wal.LSN
+	// Also has later positions, in order, whose landmarks are wanted if the same reading gives them.
+	Also    []wal.LSN
 	History wal.History
 	// Segment is the size of a file of the log.
 	Segment wal.LSN

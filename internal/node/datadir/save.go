@@ -94,6 +94,9 @@ func (d *Dir) save(why occasion) {
 			if !saved.IsNoPlace(err) {
 				problem = err
 			}
+			if why == final {
+				d.Logger.Warn("a shard's rows were not saved", "shard", shard, "why", err) // No status will say so.
+			}
 			continue
 		}
 		d.mu.Lock()

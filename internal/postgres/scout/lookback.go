@@ -29,7 +29,7 @@ func LookBack(ctx context.Context, target postgres.Target, request origin.Lookba
 
 func lookBack(ctx context.Context, target postgres.Target, request origin.Lookback, history wal.History, segment wal.LSN) (origin.LookbackResult, error) {
 	landmark := request.Landmark
-	found, err := Survey(ctx, target, origin.SurveyRequest{Through: landmark.Through, History: history, Segment: segment})
+	found, _, err := Survey(ctx, target, origin.SurveyRequest{Through: landmark.Through, History: history, Segment: segment})
 	if err != nil {
 		return origin.LookbackResult{}, err
 	} else if found.Stamp != landmark.Stamp {

@@ -18,7 +18,7 @@ func TestALookBackFindsTheLandmarkAndTheFirstStartOrStopAfterIt(t *testing.T) {
 	mark := func() origin.Landmark {
 		shard.Exec("SELECT pg_logical_emit_message(true, '', '')")
 		through := shard.Flushed()
-		found, err := Survey(t.Context(), target, origin.SurveyRequest{Through: through, History: history, Segment: segment})
+		found, _, err := Survey(t.Context(), target, origin.SurveyRequest{Through: through, History: history, Segment: segment})
 		shardtest.Must(t, err)
 		return found.Landmark
 	}

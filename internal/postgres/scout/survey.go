@@ -22,16 +22,18 @@ var (
 	errNoStamp = fmt.Errorf("the last %d MB of log have no commit or checkpoint", farLog>>20)
 )
 
-// Survey reads a landmark from a member's log.
-func Survey(ctx context.Context, target postgres.Target, request origin.SurveyRequest) (found origin.Surveyed, err error) {
+// Survey reads a landmark from a member's log, and those of the request's later positions that it reaches.
+func Survey(ctx context.Context, target postgres.Target, request origin.SurveyRequest) (_ origin.Surveyed, also []origin.Surveyed, err error) {
 	// The file before may have been removed, so none is begun without need.
 	from := max(request.Through-request.Through%pageBytes-nearLog, fileBefore(request.Through, request.Segment))
 	for ; err == nil && from+farLog >= request.Through; from = fileBefore(from, request.Segment) {
-		if found, err = lastStamp(ctx, target, request, from); found.Stamp != 0 {
-			return found, nil
+		var found []origin.Surveyed
+		if found, err = lastStamps(ctx, target, request, from); len(found) > 0 && found[0].Stamp != 0 {
+			return found[0], found[1:], nil
 		}
 	}
-	return found, fmt.Errorf("survey of %s: %w", target, cmp.Or(context.Cause(ctx), err, errNoStamp))
+	none := origin.Surveyed{Landmark: origin.Landmark{Through: request.Through}}
+	return none, nil, fmt.Errorf("survey of %s: %w", target, cmp.Or(context.Cause(ctx), err, errNoStamp))
 }
 
 // fileBefore returns the start of the file that has the last byte before a position.
@@ -55,23 +57,32 @@ func readThrough(ctx context.Context, target postgres.Target, history wal.Histor
 	return cmp.Or(err, errShutdown)
 }
 
-// lastStamp reads from the start of a page, and finds no stamp if no record has one.
-func lastStamp(ctx context.Context, target postgres.Target, request origin.SurveyRequest, from wal.LSN) (origin.Surveyed, error) {
-	none := origin.Surveyed{Landmark: origin.Landmark{Through: request.Through}}
-	last := none
+// lastStamps reads from the start of a page, and returns a landmark for each position that it has passed, even with an error.
+// One has no stamp if no record before it has.
+func lastStamps(ctx context.Context, target postgres.Target, request origin.SurveyRequest, from wal.LSN) (found []origin.Surveyed, _ error) {
+	positions := append([]wal.LSN{request.Through}, request.Also...)
+	var last origin.Surveyed
+	passAllBefore := func(end wal.LSN) {
+		for len(found) < len(positions) && positions[len(found)] < end {
+			last.Through = positions[len(found)]
+			found = append(found, last)
+		}
+	}
 	note := func(r record) error {
+		passAllBefore(r.end)
 		stamp, relayed, err := r.stamp()
-		if r.end <= request.Through && stamp != 0 {
+		if stamp != 0 {
 			last.Stamp, last.Relayed = stamp, relayed
 		}
 		return err
 	}
 	log := newLogReader(from, request.Segment)
 	log.seeking = true
-	if err := readThrough(ctx, target, request.History, log, request.Through, note); err != nil {
-		return none, err
+	err := readThrough(ctx, target, request.History, log, positions[len(positions)-1], note)
+	if err == nil {
+		passAllBefore(wal.Never)
 	}
-	return last, nil
+	return found, err
 }
 
 // stamp is zero unless the record is a commit or a checkpoint. A commit's is the same as in a stream.
