@@ -87,7 +87,7 @@ One run each, at a load average of 70 to 190. None had a violation.
 In the first run the generator also had less of the machine, so that pair overstates the gain.
 
 ## What is left
-- A keeper surveys the nodes' places one at a time, each with a login, and starts its scout anew for each earlier place. After a crash, twenty nodes have twenty places.
+- After a crash, twenty nodes have twenty places that lie far apart, and each takes a survey with a login.
 - A first probe is about 35 round trips.
 - A node with no `data_dir`, or a new name, does not know which shards it kept.
 
@@ -103,3 +103,17 @@ One run of `tramline-real-restart.yaml` at 01ccd6c7 refused **5.0 s of traffic, 
 | 14.5 | Fewer than 1 read in 20 was refused. |
 
 So the keepers' start alone exceeds the target there, however quick the load is. Three quarters of a first probe's CPU time is in four statements that prepare and read the catalog.
+
+A second run, of d043d1c0 with thirty generators, refused **4.75 s**. So the fixes to the hold had gained little there. The nodes were gone for under a second, and then:
+
+| Seconds after the start | | Seconds of traffic refused |
+| --- | --- | --- |
+| To 2 | Keepers logged in, and streams started after 1.4 s. | 2.7, with the outage |
+| 2 to 7 | The median shard caught up after 5 s, and the first after 2 to 3. The load followed within about 1 s. | 2.0 |
+
+The catch-up was long because a keeper surveyed the nodes' places one at a time, each with a login, in the order of their questions. It began its scout anew for each earlier place, so 128 keepers opened 269.
+One survey now reads all places within 4 MB, and the earliest goes first. On one machine, where a login is quick and twelve nodes have few places, that changed nothing:
+the median catch-up was 0.72, 0.61 and 0.87 s before, and 0.90, 0.81 and 0.72 after, at a load average of 140 to 170.
+
+Two nodes on starved machines took 6.8 and 9.3 s to save, against 3.7 for the median, and all waited for them. An eighth of the rows had then changed. To give up on such nodes would bring that to a fourteenth, by sums, and was not built: most of those rows are refilled while the load lasts anyway.
+Sixteen nodes did not save one shard, whose streams were seconds late on a starved machine. The log did not say why, and now does.
