@@ -32,7 +32,7 @@ const (
 	mostWatches = 250_000
 )
 
-// Ledger is a client's watches, and the leases that vouch for them. It is not safe for concurrent use.
+// Ledger is a client's watches, and the leases that vouch for them. Only its watches' own methods may overlap its methods.
 type Ledger struct {
 	// Choose returns the set that a watch should join, or else nil and the reason.
 	Choose func(w *Watch) (*Set, string)
@@ -50,37 +50,10 @@ type Ledger struct {
 	}
 }
 
-type lease struct{ until clock.Instant }
-
 // grace is what is left of a lease for watches that it no longer covers. Most get another before it ends, and notice nothing.
 type grace struct {
 	lease
 	watches []*Watch
-}
-
-// Watch is one watcher's key.
-type Watch struct {
-	Key string
-	// HandedBackBy is the node that gave it up last, unless another has covered it since.
-	HandedBackBy placement.NodeID
-	wake         func()
-
-	set *Set
-	id  watching.ID
-	// lease vouches for its value, if it has a digest. If not, that is how long the value may take.
-	lease  *lease
-	digest watching.Digest
-	row    []byte
-	token  string
-	// reason is why it was last found not to be covered.
-	reason string
-	// urgent is news that must be told whatever follows it.
-	urgent   []News
-	declines uint8
-	// joining says that the reply which is being taken has covered it anew, so that the set's last lease was not for it.
-	joining bool
-	// shown says that the watcher's last news is this value, and warned that it is NotCurrent.
-	shown, warned, removed bool
 }
 
 // Set is the watches on one node.
@@ -98,27 +71,6 @@ type Set struct {
 	unsent []watching.ID
 	// sent has the times of the unanswered calls.
 	sent []clock.Instant
-}
-
-// Kind says what news a watcher has.
-type Kind uint8
-
-// Value comes with the row, which is nil for an absence, and a token. Lost comes with two tokens, and all but Value with a reason.
-// Nothing follows Invalid.
-const (
-	Value Kind = iota + 1
-	NotCurrent
-	Lost
-	Invalid
-)
-
-// News is what a watcher is told.
-type News struct {
-	Kind Kind
-	Row  []byte
-	// Token is the watch's, and Before what that was before a loss.
-	Token, Before string
-	Reason        string
 }
 
 // NewSet returns an empty set.
@@ -144,32 +96,21 @@ func (l *Ledger) Remove(w *Watch) {
 		s.leave(w)
 	}
 	l.watches--
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	w.removed, w.row = true, nil
 }
 
-// Next returns a watcher's news, if it has any. A value is given only while it is current, and again after each time that it was not.
-// Calls for different watches may overlap each other, though no other method.
-func (w *Watch) Next(now clock.Instant) (news News, ok bool) {
-	switch vouched := now < w.lease.until; {
-	case len(w.urgent) > 0:
-		news, w.urgent = w.urgent[0], w.urgent[1:]
-	case !vouched && !w.warned:
-		news, w.shown, w.warned = News{Kind: NotCurrent, Reason: w.reason}, false, true
-	case vouched && !w.shown && w.digest != (watching.Digest{}):
-		news, w.shown, w.warned = News{Kind: Value, Row: w.row, Token: w.token}, true, false
-	}
-	return news, news.Kind != 0
-}
-
 func (l *Ledger) awaitValue(now clock.Instant, w *Watch) {
-	if until := now.Add(firstValueWait); l.opening == nil || until.Sub(l.opening.until) > TickInterval {
+	if until := now.Add(firstValueWait); l.opening == nil || until.Sub(l.opening.until()) > TickInterval {
 		l.opening = l.newGrace(until)
 	}
 	l.opening.take(w)
 }
 
 func (l *Ledger) newGrace(until clock.Instant) *grace {
-	g := &grace{lease: lease{until}}
+	g := new(grace)
+	g.endAt(until)
 	l.graces = append(l.graces, g)
 	return g
 }
@@ -179,7 +120,9 @@ func (g *grace) take(w *Watch) { w.lease, g.watches = &g.lease, append(g.watches
 func (l *Ledger) place(now clock.Instant, w *Watch) {
 	s, reason := l.Choose(w)
 	if s == nil {
+		w.mu.Lock()
 		w.reason = reason
+		w.mu.Unlock()
 		l.postpone(now, w, 1)
 		return
 	}
@@ -237,7 +180,7 @@ func (s *Set) Unanswered() (sent clock.Instant, ok bool) {
 
 const notRenewed = "the node has not renewed its lease in time"
 
-// Take takes the reply to a set's oldest unanswered call.
+// Take takes the reply to a set's oldest unanswered call. The lease comes last, since watchers may look at any moment.
 func (l *Ledger) Take(now clock.Instant, s *Set, leased time.Duration, events []watching.Event) {
 	var left *grace
 	var joined []*Watch
@@ -247,6 +190,7 @@ func (l *Ledger) Take(now clock.Instant, s *Set, leased time.Duration, events []
 		if w == nil {
 			continue
 		}
+		w.mu.Lock()
 		switch e.Status {
 		case read.Found, read.Absent, watching.Unchanged:
 			if w.lease != &s.lease {
@@ -270,22 +214,35 @@ func (l *Ledger) Take(now clock.Instant, s *Set, leased time.Duration, events []
 				l.postpone(now, w, w.declines)
 			}
 		}
+		w.mu.Unlock()
 	}
 	from := s.sent[0]
 	if flaw.On(flaw.WatchLease) {
 		from = now
 	}
-	// A watcher may have seen the old lease end, before any Tick has.
-	ended := s.lapsed || now >= s.lease.until
-	s.sent, s.lease.until = slices.Delete(s.sent, 0, 1), from.Add(leased-time.Duration(l.watches)*tellTime)
-	if ended && now < s.lease.until {
+	s.sent = slices.Delete(s.sent, 0, 1)
+	s.renew(now, from.Add(leased-l.timeToTell()))
+	for _, w := range joined {
+		w.mu.Lock()
+		w.joining = false
+		w.mu.Unlock()
+		w.wake()
+	}
+}
+
+// timeToTell is how much sooner leases end, so that all watchers can be told before the bound.
+func (l *Ledger) timeToTell() time.Duration { return time.Duration(l.watches) * tellTime }
+
+func (s *Set) renew(now, until clock.Instant) {
+	ended := s.lapsed || now >= s.lease.until()
+	s.lease.endAt(until)
+	if now >= until {
+		return
+	}
+	// A watcher may have seen the old lease end after now was read.
+	if seen := s.lease.seenEnded.Swap(false); ended || seen {
 		s.lapsed = false
 		s.wakeCovered()
-	}
-	for _, w := range joined {
-		if w.joining = false; now >= w.lease.until {
-			w.wake()
-		}
 	}
 }
 
@@ -297,7 +254,7 @@ func (s *Set) cover(w *Watch, e *watching.Event) {
 		w.row = s.Keep(e.Text, w.Key)
 	}
 	w.token, w.lease, w.reason, w.HandedBackBy, w.declines = string(e.Token), &s.lease, notRenewed, "", 0
-	if !w.shown {
+	if !w.shown && !w.joining {
 		w.wake()
 	}
 }
@@ -312,7 +269,7 @@ func (l *Ledger) uncover(s *Set, w *Watch, reason string, left *grace) *grace {
 		return left
 	}
 	if left == nil {
-		left = l.newGrace(s.lease.until)
+		left = l.newGrace(s.lease.until())
 	}
 	left.take(w)
 	return left
@@ -346,7 +303,10 @@ func (l *Ledger) Drop(s *Set, reason string) {
 	first := len(*atOnce)
 	var left *grace
 	for _, w := range s.byID {
-		left, w.set, *atOnce = l.uncover(s, w, reason, left), nil, append(*atOnce, w)
+		w.mu.Lock()
+		left = l.uncover(s, w, reason, left)
+		w.mu.Unlock()
+		w.set, *atOnce = nil, append(*atOnce, w)
 	}
 	if len(s.byID) <= mostSorted {
 		slices.SortFunc((*atOnce)[first:], func(a, b *Watch) int { return int(a.id) - int(b.id) })
@@ -360,13 +320,13 @@ const mostSorted = 1024
 // Tick wakes the watches whose leases have ended, and finds sets for those that have waited long enough.
 func (l *Ledger) Tick(now clock.Instant) {
 	for _, s := range l.sets {
-		if !s.lapsed && now >= s.lease.until {
+		if !s.lapsed && now >= s.lease.until() {
 			s.lapsed = true
 			s.wakeCovered()
 		}
 	}
 	l.graces = slices.DeleteFunc(l.graces, func(g *grace) bool {
-		if now < g.until {
+		if now < g.until() {
 			return false
 		}
 		for _, w := range g.watches {

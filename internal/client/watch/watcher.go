@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -30,8 +29,7 @@ const (
 	idleTicks   = int(10 * time.Second / TickInterval)
 	dialTimeout = 3 * time.Second
 	// A node is avoided for so long after its connection has failed.
-	avoidFor    = time.Second
-	bellsAtOnce = 64
+	avoidFor = time.Second
 )
 
 // Watcher carries a ledger's calls to the nodes. It is safe for concurrent use.
@@ -42,12 +40,11 @@ type Watcher struct {
 	workers sync.WaitGroup
 
 	// Watchers that start or stop take door before mu. Otherwise replies and ticks would queue for mu behind a crowd of them.
-	door sync.Mutex
-	// Watchers take their news under mu's read lock, so that thousands which are woken together do not queue for it.
-	mu     sync.RWMutex
+	door   sync.Mutex
+	mu     sync.Mutex
 	ledger Ledger
 	// bells are rung once mu has been released.
-	bells   []chan struct{}
+	bells   []*bell
 	ticking bool
 	conns   map[placement.NodeID]*conn
 	avoided map[placement.NodeID]failure
@@ -96,50 +93,32 @@ func (w *Watcher) Close() {
 }
 
 func (w *Watcher) unlock() {
-	bells := w.bells
+	bells, within := w.bells, w.ledger.timeToTell()
 	w.bells = nil
 	w.mu.Unlock()
-	if len(bells) <= bellsAtOnce {
-		ring(bells)
+	if w.life.Err() == nil {
+		ring(bells, within)
 		return
 	}
-	for share := range slices.Chunk(bells, max(bellsAtOnce, len(bells)/runtime.GOMAXPROCS(0)+1)) {
-		go ring(share)
-	}
-}
-
-// ring wakes a crowd of watchers no faster than they run. Otherwise:
-//
-//  1. One node dies, and its 300,000 watchers join Go's queue of goroutines.
-//  2. The goroutines that receive the other nodes' replies wait behind them for a second.
-//  3. Those leases end too, and wake twice as many.
-func ring(bells []chan struct{}) {
-	for i, bell := range bells {
-		if i > 0 && i%bellsAtOnce == 0 {
-			runtime.Gosched()
-		}
-		wake.Up(bell)
+	for _, b := range bells {
+		wake.Up(b.rung)
 	}
 }
 
 // Follow passes a key's news to tell, until that returns false. If ctx or the watcher ends first, it returns why.
 func (w *Watcher) Follow(ctx context.Context, key, token string, tell func(News) bool) error {
-	bell := make(chan struct{}, 1)
-	watch, err := w.add(key, token, bell)
-	if err != nil {
+	b := &bell{rung: make(chan struct{}, 1)}
+	if err := w.add(key, token, b); err != nil {
 		return err
 	}
-	defer w.remove(watch)
+	defer w.remove(b.watch)
 	for ctx.Err() == nil {
 		if w.life.Err() != nil {
 			return dispatch.ErrClosed
 		}
-		w.mu.RLock()
-		news, ok := watch.Next(clock.Now())
-		w.mu.RUnlock()
-		if !ok {
+		if news, ok := b.watch.Next(clock.Now()); !ok {
 			select {
-			case <-bell:
+			case <-b.rung:
 			case <-ctx.Done():
 			}
 		} else if !tell(news) {
@@ -151,26 +130,26 @@ func (w *Watcher) Follow(ctx context.Context, key, token string, tell func(News)
 
 var errTooMany = fmt.Errorf("%w: the client has %d watches, and could not tell more in time", dispatch.ErrOverloaded, mostWatches)
 
-func (w *Watcher) add(key, token string, bell chan struct{}) (*Watch, error) {
+func (w *Watcher) add(key, token string, b *bell) error {
 	w.door.Lock()
 	defer w.door.Unlock()
 	w.mu.Lock()
 	defer w.unlock()
 	if w.life.Err() != nil {
-		return nil, dispatch.ErrClosed
+		return dispatch.ErrClosed
 	}
 	if w.ledger.watches >= mostWatches {
-		return nil, errTooMany
+		return errTooMany
 	}
 	if !w.ticking {
 		w.ticking = true
 		w.workers.Go(w.keepTicking)
 	}
-	watch := w.ledger.Add(clock.Now(), key, token, func() { w.bells = append(w.bells, bell) })
-	if watch.set != nil {
-		w.conns[watch.set.Node].call()
+	b.watch = w.ledger.Add(clock.Now(), key, token, func() { w.bells = append(w.bells, b) })
+	if set := b.watch.set; set != nil {
+		w.conns[set.Node].call()
 	}
-	return watch, nil
+	return nil
 }
 
 func (w *Watcher) remove(watch *Watch) {
