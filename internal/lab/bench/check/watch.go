@@ -2,8 +2,10 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/freshet/freshet/internal/lab/bench/stall"
 	"github.com/freshet/freshet/internal/lab/bench/trips"
 )
 
@@ -19,6 +21,8 @@ const (
 // when the row comes, and as one that begins when the belief ends.
 type Watch struct {
 	Key trips.Key
+	// Stalls, if set, returns those of the watcher's process so far.
+	Stalls func() []stall.Stall
 	// rev is that of its last row. For an absence it is the oldest delete that may be meant.
 	rev                     trips.Rev
 	absent, valued, current bool
@@ -60,28 +64,57 @@ func (c *Checker) Doubts(w *Watch, now Time) {
 	if newest, _ := c.Newest(w.Key); !believed || (newest.Rev == w.rev && !c.Lossy) {
 		return
 	}
-	r, rev := Read{Key: w.Key, Session: NoSession, Start: now, End: now}, w.rev
-	var floor trips.Rev
-	c.withHistory(w.Key, func(h *history) {
-		if floor, _ = h.floors(r, rev); w.absent {
-			rev, _ = h.matchAbsent(floor, c.Share.Initial(w.Key))
-		}
-	})
+	r := Read{Key: w.Key, Session: NoSession, Start: now, End: now}
+	rev, floor := c.belief(w, r)
+	var stalled, stopped time.Duration
+	if w.Stalls != nil && (rev < floor || c.Lossy) {
+		stalled, stopped = stallsWithinBound(w.Stalls(), now)
+		r.Start -= stopped
+		rev, floor = c.belief(w, r)
+	}
 	got := c.returnedRow(w.Key, &trips.Row{Rev: rev})
 	if w.absent {
 		got = c.returnedRow(w.Key, nil)
 	}
 	if rev < floor {
-		c.fellShort(SilentWatch, r, got, floor, fmt.Sprintf("rev %d by a watch's silence, but over 2 s earlier the store had acknowledged rev %d", rev, floor))
+		c.fellShort(SilentWatch, r, got, floor, fmt.Sprintf(
+			"rev %d by a watch's silence, but over 2 s earlier the store had acknowledged rev %d (the process stalled for %.2f s, and ran no thread for %.2f)",
+			rev, floor, stalled.Seconds(), stopped.Seconds()))
 	} else if c.Lossy {
 		c.judgeDiscarded(r, got)
 	}
 }
 
+// belief returns the rev that a watcher's last row stands for, and the oldest that a read allows.
+func (c *Checker) belief(w *Watch, r Read) (rev, floor trips.Rev) {
+	rev = w.rev
+	c.withHistory(w.Key, func(h *history) {
+		if floor, _ = h.floors(r, rev); w.absent {
+			rev, _ = h.matchAbsent(floor, c.Share.Initial(w.Key))
+		}
+	})
+	return rev, floor
+}
+
+// stallsWithinBound sums up the stalls of the last Bound for which the process ran. Nobody can tell a watcher while no thread runs,
+// so that time does not count against the bound. The rest of a stall does, since the client may have caused it.
+func stallsWithinBound(stalls []stall.Stall, now Time) (stalled, stopped time.Duration) {
+	for _, s := range slices.Backward(stalls) {
+		if s.To <= now-stopped-Bound {
+			break
+		}
+		if s.From < now {
+			stalled += s.To - s.From
+			stopped += max(0, s.Stopped()-max(0, s.To-now))
+		}
+	}
+	return stalled, stopped
+}
+
 // ToldWatchLost notes that a watcher has heard of a lost write, after which its row may be an older one.
 func (c *Checker) ToldWatchLost(w *Watch, now Time) {
 	c.Doubts(w, now)
-	*w = Watch{Key: w.Key}
+	*w = Watch{Key: w.Key, Stalls: w.Stalls}
 	if r := (Read{Key: w.Key, Session: NoSession, Start: now, End: now}); c.Lossy {
 		c.ToldLost(r)
 	} else {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/freshet/freshet/internal/lab/bench/stall"
 	"github.com/freshet/freshet/internal/lab/bench/trips"
 )
 
@@ -13,6 +14,8 @@ func TestWatchesAreJudgedByWhatTheyBelieveAndForHowLong(t *testing.T) {
 	type watcher struct {
 		sees   func(trips.Rev)
 		doubts func()
+		// stalls has the process held up, and use so much processor time meanwhile.
+		stalls func(took, cpu time.Duration)
 	}
 	for name, c := range map[string]struct {
 		play func(*story, watcher)
@@ -37,13 +40,31 @@ func TestWatchesAreJudgedByWhatTheyBelieveAndForHowLong(t *testing.T) {
 		"it resumes with an old row":  {func(s *story, w watcher) { s.write(alice); w.doubts(); s.wait(time.Hour); w.sees(1); w.doubts() }, BoundedStaleness},
 		"it goes back":                {func(s *story, w watcher) { s.write(alice); w.sees(2); w.sees(1) }, WatchWentBack},
 		"it goes back to an absence":  {func(s *story, w watcher) { s.remove(alice); s.write(alice); w.sees(3); w.sees(2) }, WatchWentBack},
+
+		"its process is paused": {func(s *story, w watcher) { s.write(alice); w.stalls(5000*ms, 0); w.doubts() }, ""},
+		"its process is paused twice": {func(s *story, w watcher) {
+			s.write(alice)
+			w.stalls(3000*ms, 0)
+			s.wait(1900 * ms)
+			w.stalls(3000*ms, 0)
+		}, ""},
+		"its process is busy":              {func(s *story, w watcher) { s.write(alice); w.stalls(5000*ms, 2010*ms) }, SilentWatch},
+		"it is silent after a pause":       {func(s *story, w watcher) { s.write(alice); w.stalls(5000*ms, 0); s.wait(2010 * ms) }, SilentWatch},
+		"it was silent before a pause":     {func(s *story, w watcher) { s.write(alice); s.wait(2010 * ms); w.stalls(5000*ms, 0) }, SilentWatch},
+		"the pause was before the write":   {func(s *story, w watcher) { w.stalls(5000*ms, 0); s.write(alice); s.wait(2010 * ms) }, SilentWatch},
+		"it gets an old row after a pause": {func(s *story, w watcher) { s.write(alice); w.stalls(5000*ms, 0); w.sees(1) }, BoundedStaleness},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStory()
-			state := &Watch{Key: s.key}
+			var stalls []stall.Stall
+			state := &Watch{Key: s.key, Stalls: func() []stall.Stall { return stalls }}
 			w := watcher{
 				sees:   func(rev trips.Rev) { s.Told(state, s.wait(ms), s.row(rev), func(Time, time.Duration) {}) },
 				doubts: func() { s.Doubts(state, s.wait(ms)) },
+				stalls: func(took, cpu time.Duration) {
+					from := s.now
+					stalls = append(stalls, stall.Stall{From: from, To: s.wait(took), CPU: cpu})
+				},
 			}
 			w.sees(1)
 			c.play(s, w)

@@ -3,6 +3,7 @@ package report
 import (
 	"time"
 
+	"github.com/freshet/freshet/internal/lab/bench/stall"
 	"github.com/freshet/freshet/internal/lab/workload"
 )
 
@@ -16,11 +17,35 @@ type WatchTally struct {
 	WakeUps Histogram `json:"wake_ups"`
 	// NotCurrent has, for each WatchSlot, the watchers whose last news was an error.
 	NotCurrent []int64 `json:"not_current"`
+	// Stalls include those of warm-up.
+	Stalls Stalls `json:"stalls,omitzero"`
+}
+
+// Stalls sums up the times for which the watchers' processes were held up.
+type Stalls struct {
+	Count   int           `json:"count"`
+	Total   time.Duration `json:"total_ns"`
+	Longest time.Duration `json:"longest_ns"`
+	// Stopped is the part of Total in which no thread ran.
+	Stopped time.Duration `json:"stopped_ns"`
+}
+
+// Add counts one more.
+func (all *Stalls) Add(s stall.Stall) {
+	all.merge(Stalls{Count: 1, Total: s.To - s.From, Longest: s.To - s.From, Stopped: s.Stopped()})
+}
+
+func (all *Stalls) merge(other Stalls) {
+	all.Count += other.Count
+	all.Total += other.Total
+	all.Stopped += other.Stopped
+	all.Longest = max(all.Longest, other.Longest)
 }
 
 func (t *WatchTally) merge(other *WatchTally) {
 	t.Watchers += other.Watchers
 	t.WakeUps.merge(&other.WakeUps)
+	t.Stalls.merge(other.Stalls)
 	for slot, count := range other.NotCurrent {
 		if slot == len(t.NotCurrent) {
 			t.NotCurrent = append(t.NotCurrent, 0)
@@ -36,6 +61,7 @@ type WatchResult struct {
 	// NodeCores is the mean of a node, for all of its work.
 	NodeCores float64 `json:"node_cores"`
 	Lapses    []Lapse `json:"lapses"`
+	Stalls    Stalls  `json:"stalls,omitzero"`
 }
 
 // Lapse is a time throughout which some watcher was not current.
@@ -52,6 +78,7 @@ func (res *Result) judgeWatches(w *workload.Workload) {
 	}
 	t := &res.Record.Traffic.Watches
 	sum := &WatchResult{Watchers: t.Watchers, WakeUps: t.WakeUps.Summary(), NodeCores: ratio(res.CPU.Nodes, float64(w.Duration)*float64(res.Record.Run.Nodes))}
+	sum.Stalls = t.Stalls
 	res.Watches = sum
 	longest := 0.0
 	for slot, count := range t.NotCurrent {
@@ -84,5 +111,9 @@ func (sum *WatchResult) print(line func(label, format string, args ...any)) {
 	}
 	if len(sum.Lapses) == 0 {
 		line("", "all were current throughout")
+	}
+	if s := sum.Stalls; s.Count > 0 {
+		line("stalls", "the watchers' process was held up %d times, for %.2f s in all and %.2f at most; no thread ran for %.2f s",
+			s.Count, s.Total.Seconds(), s.Longest.Seconds(), s.Stopped.Seconds())
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/lab/bench/check"
 	"github.com/freshet/freshet/internal/lab/bench/report"
+	"github.com/freshet/freshet/internal/lab/bench/stall"
 	"github.com/freshet/freshet/internal/lab/bench/trips"
 )
 
@@ -26,6 +27,7 @@ type watchers struct {
 	*Generator
 	target     Watcher
 	notCurrent atomic.Int64
+	stalls     func() []stall.Stall
 	// end is when they stop. Stopping a million takes a while, in which nothing is judged.
 	end time.Duration
 
@@ -41,6 +43,12 @@ func (g *Generator) watch(ctx context.Context) (report.WatchTally, error) {
 		return report.WatchTally{}, errors.New("the workload has watches, and this cache has none")
 	}
 	ws := &watchers{Generator: g, target: target, end: g.Workload.Duration.Duration()}
+	recorder := stall.NewRecorder(g.Now)
+	ws.stalls = recorder.Stalls
+	// The recorder outlasts the watchers. Without it, the time since its last sample would pass for a stall.
+	recording, stopRecording := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopRecording()
+	go recorder.Run(recording)
 	var running sync.WaitGroup
 	running.Go(func() { ws.sample(ctx) })
 	each := g.Workload.Watches.Count / g.Share.Generators
@@ -51,6 +59,11 @@ func (g *Generator) watch(ctx context.Context) (report.WatchTally, error) {
 	}
 	running.Wait()
 	ws.tally.Watchers = each * len(g.shards)
+	for _, s := range recorder.Stalls() {
+		if s.From < ws.end {
+			ws.tally.Stalls.Add(s)
+		}
+	}
 	return ws.tally, ws.err
 }
 
@@ -86,7 +99,7 @@ func (ws *watchers) follow(ctx context.Context, key trips.Key) {
 	if stopAt < ws.end { // A million timers would take a core of Go's scheduler.
 		defer time.AfterFunc(stopAt-ws.Now(), cancel).Stop()
 	}
-	state, lapsed := check.Watch{Key: key}, false
+	state, lapsed := check.Watch{Key: key, Stalls: ws.stalls}, false
 	for row, err := range ws.target.Watch(ctx, ws.Share.ID(key).CacheKey()) {
 		now := ws.Now()
 		if ctx.Err() != nil || now >= stopAt {
