@@ -3,6 +3,7 @@ package cache
 import (
 	"time"
 
+	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -16,6 +17,15 @@ type Listener func([]origin.Commit)
 
 // Listen sets the cache's one listener, or with nil removes it.
 func (c *Cache) Listen(listener *Listener) { c.listener.Store(listener) }
+
+// Edition tells an entry from its later ones.
+type Edition = memory.Edition
+
+// CountEditions makes hits have a known Edition from now on.
+func (c *Cache) CountEditions() { c.memory.CountEditions() }
+
+// Edition is that of the last Glimpse that succeeded. Ask for it before Confirm.
+func (h *Hits) Edition() Edition { return h.entry.Edition() }
 
 func (c *Cache) tellListener(commits []origin.Commit) {
 	if listener := c.listener.Load(); listener != nil && len(commits) > 0 {

@@ -209,6 +209,9 @@ func (s *Memory) Update(key string, decide func(old Meta, found bool) (Meta, []b
 		old = p.record(at).meta()
 	}
 	meta, row, action := decide(old, found)
+	if action != Keep {
+		p.countUpdate(h)
+	}
 	switch {
 	case action == Write && found:
 		p.rewrite(slot, at, h, k, meta, row)

@@ -29,6 +29,8 @@ type partition struct {
 	*control
 	// own is the control of a partition that is not shared.
 	own control
+	// editions is nil until somebody needs them.
+	editions atomic.Pointer[editions]
 
 	misses missTable
 	hasher hasher

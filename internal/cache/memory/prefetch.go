@@ -11,6 +11,8 @@ const (
 	prefetchGroup = 64
 	// maxPrefetchBytes of a record are enough: the processor follows a longer copy by itself.
 	maxPrefetchBytes = 1024
+	// headBytes has a record's header, and a key of a usual length.
+	headBytes = longestHeader + 18
 	// prefetchProbes is how far past its home a cell is looked for.
 	prefetchProbes = 32
 )
@@ -31,6 +33,8 @@ type Batch struct {
 	guesses [prefetchGroup]guess
 	// ByBucket, if set, is a table in which the caller looks each entry's bucket up. Those words are fetched together too.
 	ByBucket *BucketTable
+	// SkipsRows says that the caller reads editions and few rows, so that only those and the records' starts are fetched.
+	SkipsRows bool
 	// dice is the state of a random generator.
 	dice uint32
 }
@@ -40,6 +44,13 @@ type BucketTable [keyspace.MaxBuckets]uint64
 
 // Expect starts the batch afresh. The keys must not change until its last GlimpseNext.
 func (b *Batch) Expect(keys [][]byte) { b.keys, b.next = keys, 0 }
+
+func (b *Batch) mostBytes() uint32 {
+	if b.SkipsRows {
+		return headBytes
+	}
+	return maxPrefetchBytes
+}
 
 // PrefetchKeys is how many keys Prefetch takes. Their records should fit in the processor's nearest cache.
 const PrefetchKeys = 16
@@ -59,14 +70,14 @@ func (s *Memory) prefetchStrings(keys []string, guesses *[PrefetchKeys]guess) []
 	for i, key := range keys {
 		group[i] = unsafe.Slice(unsafe.StringData(key), len(key)) // only read
 	}
-	return s.prefetch(group[:len(keys)], guesses[:])
+	return s.prefetch(group[:len(keys)], guesses[:], maxPrefetchBytes)
 }
 
 // prefetch takes one group of keys through stages, each of which reads what the one before asked
 // for. It takes no lock, and so may read cells in mid-change, which at worst makes a wrong guess.
 //
 //go:norace
-func (s *Memory) prefetch(keys [][]byte, into []guess) []guess {
+func (s *Memory) prefetch(keys [][]byte, into []guess, mostBytes uint32) []guess {
 	group := into[:min(len(keys), len(into))]
 	for i := range group {
 		g := &group[i]
@@ -80,7 +91,7 @@ func (s *Memory) prefetch(keys [][]byte, into []guess) []guess {
 		hintRead((*byte)(unsafe.Pointer(&index[g.slot])), 1)
 	}
 	for i := range group {
-		group[i].partition.hintLikely(&group[i])
+		group[i].partition.hintLikely(&group[i], mostBytes)
 	}
 	return group
 }
@@ -88,13 +99,13 @@ func (s *Memory) prefetch(keys [][]byte, into []guess) []guess {
 // hintLikely moves a guess on to the first cell that may be its key's, and asks for that record.
 //
 //go:norace
-func (p *partition) hintLikely(g *guess) {
+func (p *partition) hintLikely(g *guess, mostBytes uint32) {
 	index := p.index()
 	for range prefetchProbes {
 		if c := index[g.slot&(len(index)-1)]; c == 0 {
 			return
 		} else if c.matches(g.hash) {
-			p.hintRecord(c.offset(), int(min(p.reach.Load(), maxPrefetchBytes)))
+			p.hintRecord(c.offset(), int(min(p.reach.Load(), mostBytes)))
 			return
 		}
 		g.slot++

@@ -7,6 +7,7 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/prefetch"
 	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/model/watching"
 )
@@ -27,6 +28,8 @@ type watch struct {
 	key, token string
 	// print is a quick hash of the value that the client has, if printed is set. Until then the client's own word is brought, if it has a value.
 	print uint64
+	// edition, if known, is that of an entry which had that value. While it stays, a round need not read the row.
+	edition cache.Edition
 	// ask is the read that waits in the cache, unless memory has answered since.
 	ask     *ask
 	state   state
@@ -69,13 +72,18 @@ func (r *reader) read(now clock.Instant, s *set, watches []*watch, inRound bool)
 	if len(watches) == 0 || !s.hasRoom() {
 		return 0
 	}
+	for _, w := range watches {
+		prefetch.Value(w)
+	}
 	r.keys = r.keys[:0]
 	for _, w := range watches {
 		if !skips(w) {
+			prefetch.Text(w.key)
 			r.keys = append(r.keys, keyspace.View(w.key))
 		}
 	}
 	r.batch.Expect(r.keys)
+	r.batch.SkipsRows = inRound
 	r.hits.Batch, r.hits.Read.Mode, r.hits.Read.Arrived, r.hits.Read.Lasts = &r.batch, cache.Session, now, lasts
 	for i, w := range watches {
 		if skips(w) {
@@ -102,7 +110,13 @@ func (r *reader) isAsBefore(w *watch) bool {
 	if !c.Glimpse(h) || w.state != covered || string(h.Pass.Token) != w.token {
 		return false
 	}
-	return maphash.Bytes(r.hub.seed, h.Row()) == w.print && c.ConfirmUse(h)
+	edition := h.Edition()
+	sameEntry := edition.Known() && edition == w.edition
+	if sameRow := sameEntry || maphash.Bytes(r.hub.seed, h.Row()) == w.print; !sameRow || !c.ConfirmUse(h) {
+		return false
+	}
+	w.edition = edition
+	return true
 }
 
 // try reports whether the cache has answered a watch at once.
@@ -167,6 +181,7 @@ func (w *watch) cover(a *cache.Answer) {
 		w.tell(event)
 	}
 	w.state, w.print, w.printed, w.brought, w.explained = covered, quick, true, nil, false
+	w.edition = 0
 	w.set.limitLease(a.FreshUntil)
 }
 
