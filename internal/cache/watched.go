@@ -3,6 +3,7 @@ package cache
 import (
 	"time"
 
+	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -18,15 +19,6 @@ type Listener func([]origin.Commit)
 // Listen sets the cache's one listener, or with nil removes it.
 func (c *Cache) Listen(listener *Listener) { c.listener.Store(listener) }
 
-// Edition tells an entry from its later ones.
-type Edition = memory.Edition
-
-// CountEditions makes hits have a known Edition from now on.
-func (c *Cache) CountEditions() { c.memory.CountEditions() }
-
-// Edition is that of the last Glimpse that succeeded. Ask for it before Confirm.
-func (h *Hits) Edition() Edition { return h.entry.Edition() }
-
 func (c *Cache) tellListener(commits []origin.Commit) {
 	if listener := c.listener.Load(); listener != nil && len(commits) > 0 {
 		(*listener)(commits)
@@ -38,6 +30,12 @@ const watchedFor = 3 * time.Second
 
 // Watched implements follow.Readers.
 func (s *shard) Watched(now clock.Instant) bool { return now < clock.Instant(s.watchedUntil.Load()) }
+
+func (s *shard) noteWatched(now clock.Instant) {
+	if !s.Watched(now.Add(watchedFor / 2)) {
+		s.watchedUntil.Store(int64(now.Add(watchedFor)))
+	}
+}
 
 // Owner returns the shard whose queues a read of the key would join, if there is one.
 func (c *Cache) Owner(key string) (id keyspace.Shard, known bool) {
@@ -53,8 +51,30 @@ func (c *Cache) Owner(key string) (id keyspace.Shard, known bool) {
 func (c *Cache) ConfirmUse(h *Hits) bool {
 	confirmed := c.Confirm(h)
 	h.tallies[int(h.shardID)%len(h.tallies)].hits = 0
-	if now := h.Read.Arrived; !h.shard.Watched(now.Add(watchedFor / 2)) {
-		h.shard.watchedUntil.Store(int64(now.Add(watchedFor)))
-	}
+	h.shard.noteWatched(h.Read.Arrived)
 	return confirmed
+}
+
+// Sighting is what a watch keeps of an entry.
+type Sighting = memory.Sighting
+
+// AllowSightings makes them hold from now on.
+func (c *Cache) AllowSightings() { c.memory.AllowSightings() }
+
+// Sighting is that of the last Glimpse that succeeded. Take it before ConfirmUse, and keep it only if that succeeds too.
+func (h *Hits) Sighting() Sighting { return h.entry.Sighting() }
+
+// HitAgain is Glimpse and Confirm without the look-up, for the key of a sighting. The answer has the row that was sighted, and counts as no use of it.
+func (c *Cache) HitAgain(h *Hits, s *Sighting) bool {
+	if len(h.Read.Token) > fresh.LongToken {
+		return false
+	}
+	h.Pass.Scratch = &h.scratch
+	id, passed := c.knowledge.Hit(s.Slot, &s.Meta, &h.Read, &h.Pass)
+	shard := c.shard(id)
+	if answered := passed && (h.Pass.Status == Found || h.Pass.Status == Absent); !answered || shard == nil {
+		return false
+	}
+	shard.noteWatched(h.Read.Arrived)
+	return s.Holds() // As in Confirm, the entry is checked after the shard's view.
 }

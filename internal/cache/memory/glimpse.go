@@ -51,10 +51,7 @@ func (s *Memory) GlimpseNext(b *Batch, key []byte, g *Glimpse) bool {
 	}
 	place := b.next % prefetchGroup
 	if place == 0 {
-		group := s.prefetch(b.keys[b.next:], b.guesses[:], b.mostBytes())
-		for i := 0; i < len(group) && b.SkipsRows; i++ {
-			group[i].hintEdition()
-		}
+		group := s.prefetch(b.keys[b.next:], b.guesses[:])
 		for i := 0; i < len(group) && b.ByBucket != nil; i++ {
 			group[i].hintBucket(b.ByBucket)
 		}
@@ -78,7 +75,7 @@ func (s *Memory) GlimpseNext(b *Batch, key []byte, g *Glimpse) bool {
 		return false
 	}
 	header.readMeta(&g.Meta)
-	g.tag = uint32(c) & tagMask
+	g.tag = c.tag()
 	g.Slot, g.Row, g.usage = header.slot(), shape.answer(p.memory[atRow:][:shape.length()]), usage(order.Uint32(header[atUsage:]))
 	// While nothing changes, every cell is free or names a live record, so the key alone proves the guess.
 	return len(g.Row) <= maxGlimpsedRow && g.Held()

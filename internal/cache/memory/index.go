@@ -19,7 +19,8 @@ type cell uint32
 
 func newCell(h hash, at offset) cell { return cell(uint32(at/wordBytes)<<tagBits | h.tag()) }
 func (c cell) offset() offset        { return offset(c>>tagBits) * wordBytes }
-func (c cell) matches(h hash) bool   { return uint32(c)&tagMask == h.tag() }
+func (c cell) tag() uint32           { return uint32(c) & tagMask }
+func (c cell) matches(h hash) bool   { return c.tag() == h.tag() }
 
 // home is where the search for a position starts. It keeps positions in order whatever the
 // table's size, which lets a Scan carry on after the index has grown.

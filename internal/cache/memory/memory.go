@@ -209,8 +209,8 @@ func (s *Memory) Update(key string, decide func(old Meta, found bool) (Meta, []b
 		old = p.record(at).meta()
 	}
 	meta, row, action := decide(old, found)
-	if action != Keep {
-		p.countUpdate(h)
+	if found && action != Keep {
+		p.endSightings(h.tag())
 	}
 	switch {
 	case action == Write && found:

@@ -261,7 +261,7 @@ func TestRowsStayOffTheHeapAndHitsDoNotAllocate(t *testing.T) {
 	}
 	key, keys := name(1), [][]byte{[]byte(name(1)), []byte(name(2))}
 	if n := testing.AllocsPerRun(100, func() {
-		s.prefetch(keys, make([]guess, prefetchGroup), maxPrefetchBytes)
+		s.prefetch(keys, make([]guess, prefetchGroup))
 		ref, _ := acquire(s, keys[0])
 		ref.Release()
 		put(s, key, Meta{}, row)
@@ -276,7 +276,7 @@ func TestClosedStoreIsEmpty(t *testing.T) {
 		put(s, "before", Meta{}, nil)
 		s.Close()
 		read(s, "after", nil)
-		s.prefetch([][]byte{[]byte("before"), []byte("after")}, make([]guess, prefetchGroup), maxPrefetchBytes)
+		s.prefetch([][]byte{[]byte("before"), []byte("after")}, make([]guess, prefetchGroup))
 		if keys := scanKeys(s, func() {}); has(s, "before") || has(s, "after") || len(keys) > 0 {
 			t.Errorf("a closed store of %d bytes holds %q", limit, keys)
 		}

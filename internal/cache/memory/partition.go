@@ -29,8 +29,8 @@ type partition struct {
 	*control
 	// own is the control of a partition that is not shared.
 	own control
-	// editions is nil until somebody needs them.
-	editions atomic.Pointer[editions]
+	// changes is nil until sightings are allowed.
+	changes atomic.Pointer[changeCounts]
 
 	misses missTable
 	hasher hasher
@@ -216,6 +216,7 @@ func (p *partition) append(a *arena, h hash, key []byte, meta Meta, row []byte, 
 func (p *partition) remove(slot int, at offset) {
 	r := p.record(at)
 	size := r.size()
+	p.endSightings(p.index()[slot].tag())
 	p.unlink(slot)
 	p.entries--
 	p.arenaOf(at).live -= size
@@ -226,6 +227,9 @@ func (p *partition) remove(slot int, at offset) {
 func (p *partition) close() {
 	p.lock()
 	defer p.unlock()
+	for tag := range uint32(len(changeCounts{})) {
+		p.endSightings(tag)
+	}
 	discard(p.memory)
 	p.slotCount.Store(minSlots)
 	clear(p.index())

@@ -11,8 +11,6 @@ const (
 	prefetchGroup = 64
 	// maxPrefetchBytes of a record are enough: the processor follows a longer copy by itself.
 	maxPrefetchBytes = 1024
-	// headBytes has a record's header, and a key of a usual length.
-	headBytes = longestHeader + 18
 	// prefetchProbes is how far past its home a cell is looked for.
 	prefetchProbes = 32
 )
@@ -33,8 +31,6 @@ type Batch struct {
 	guesses [prefetchGroup]guess
 	// ByBucket, if set, is a table in which the caller looks each entry's bucket up. Those words are fetched together too.
 	ByBucket *BucketTable
-	// SkipsRows says that the caller reads editions and few rows, so that only those and the records' starts are fetched.
-	SkipsRows bool
 	// dice is the state of a random generator.
 	dice uint32
 }
@@ -44,13 +40,6 @@ type BucketTable [keyspace.MaxBuckets]uint64
 
 // Expect starts the batch afresh. The keys must not change until its last GlimpseNext.
 func (b *Batch) Expect(keys [][]byte) { b.keys, b.next = keys, 0 }
-
-func (b *Batch) mostBytes() uint32 {
-	if b.SkipsRows {
-		return headBytes
-	}
-	return maxPrefetchBytes
-}
 
 // PrefetchKeys is how many keys Prefetch takes. Their records should fit in the processor's nearest cache.
 const PrefetchKeys = 16
@@ -70,14 +59,14 @@ func (s *Memory) prefetchStrings(keys []string, guesses *[PrefetchKeys]guess) []
 	for i, key := range keys {
 		group[i] = unsafe.Slice(unsafe.StringData(key), len(key)) // only read
 	}
-	return s.prefetch(group[:len(keys)], guesses[:], maxPrefetchBytes)
+	return s.prefetch(group[:len(keys)], guesses[:])
 }
 
 // prefetch takes one group of keys through stages, each of which reads what the one before asked
 // for. It takes no lock, and so may read cells in mid-change, which at worst makes a wrong guess.
 //
 //go:norace
-func (s *Memory) prefetch(keys [][]byte, into []guess, mostBytes uint32) []guess {
+func (s *Memory) prefetch(keys [][]byte, into []guess) []guess {
 	group := into[:min(len(keys), len(into))]
 	for i := range group {
 		g := &group[i]
@@ -91,7 +80,7 @@ func (s *Memory) prefetch(keys [][]byte, into []guess, mostBytes uint32) []guess
 		hintRead((*byte)(unsafe.Pointer(&index[g.slot])), 1)
 	}
 	for i := range group {
-		group[i].partition.hintLikely(&group[i], mostBytes)
+		group[i].partition.hintLikely(&group[i])
 	}
 	return group
 }
@@ -99,13 +88,13 @@ func (s *Memory) prefetch(keys [][]byte, into []guess, mostBytes uint32) []guess
 // hintLikely moves a guess on to the first cell that may be its key's, and asks for that record.
 //
 //go:norace
-func (p *partition) hintLikely(g *guess, mostBytes uint32) {
+func (p *partition) hintLikely(g *guess) {
 	index := p.index()
 	for range prefetchProbes {
 		if c := index[g.slot&(len(index)-1)]; c == 0 {
 			return
 		} else if c.matches(g.hash) {
-			p.hintRecord(c.offset(), int(min(p.reach.Load(), mostBytes)))
+			p.hintRecord(c.offset(), int(min(p.reach.Load(), maxPrefetchBytes)))
 			return
 		}
 		g.slot++

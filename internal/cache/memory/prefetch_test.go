@@ -19,7 +19,7 @@ func TestPrefetchSurvivesACellThatIsReallyPartOfARow(t *testing.T) {
 		t.Fatalf("the cell must match the key, and point past the %d bytes of memory", len(p.memory))
 	}
 	index[home(h.position(), len(index))] = stray
-	s.prefetch([][]byte{key}, make([]guess, prefetchGroup), maxPrefetchBytes)
+	s.prefetch([][]byte{key}, make([]guess, prefetchGroup))
 }
 
 func TestABatchFindsOnlyWhatPeekDoesHoweverStaleItsGuesses(t *testing.T) {

@@ -69,7 +69,7 @@ func (r *Reader) Find(key []byte, into *Glimpse) bool {
 	if into.sequence = p.sequence.Load(); into.sequence%2 == 1 {
 		return false
 	}
-	p.hintLikely(&guess{p, h, home(h.position(), p.slots())}, maxPrefetchBytes) // all of the record's lines are then fetched together
+	p.hintLikely(&guess{p, h, home(h.position(), p.slots())}) // all of the record's lines are then fetched together
 	_, at, found := p.find(h, key)
 	if found {
 		record := p.record(at)

@@ -235,7 +235,7 @@ func (h *Hub) list(w *watch) {
 	if h.watches.Add(1) == 1 {
 		h.byKey = map[uint64]*watch{}
 		h.options.Cache.Listen(&h.listener)
-		h.options.Cache.CountEditions()
+		h.options.Cache.AllowSightings()
 	}
 	hash := maphash.String(h.seed, w.key)
 	if w.next = h.byKey[hash]; w.next != nil {

@@ -30,7 +30,7 @@ const (
 	// A set reads no more while its events have replyBytes. With one more row and token, they still fit a frame.
 	replyBytes = 60 << 10
 	// These are charged for a set and for a watch, besides names, keys, tokens and events.
-	setBytes, watchBytes = 1 << 10, 224
+	setBytes, watchBytes = 1 << 10, 272
 )
 
 // set is the watches that share a lease.
@@ -57,6 +57,8 @@ type set struct {
 	hinted, unread []*watch
 
 	round round
+	// rounds counts those that have begun.
+	rounds uint
 	// lease is no later than the end of any covered watch's last answer. Renewed says that the client has yet to hear of a round's.
 	lease   clock.Instant
 	renewed bool
@@ -201,6 +203,7 @@ func (s *set) serve(now clock.Instant) (work int) {
 	}
 	if !s.round.underWay && now >= s.nextRound() {
 		s.round = round{began: now, underWay: true, lease: clock.Never}
+		s.rounds++
 	}
 	if s.round.underWay {
 		work += s.continueRound(now)

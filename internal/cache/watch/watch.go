@@ -28,8 +28,6 @@ type watch struct {
 	key, token string
 	// print is a quick hash of the value that the client has, if printed is set. Until then the client's own word is brought, if it has a value.
 	print uint64
-	// edition, if known, is that of an entry which had that value. While it stays, a round need not read the row.
-	edition cache.Edition
 	// ask is the read that waits in the cache, unless memory has answered since.
 	ask     *ask
 	state   state
@@ -38,6 +36,8 @@ type watch struct {
 	hinted, queued bool
 	// explained says that the client has had a refusal's reason since the watch was last covered.
 	explained bool
+	// sighting is of an entry that had the client's value.
+	sighting cache.Sighting
 
 	set         *set
 	id          watching.ID
@@ -56,10 +56,19 @@ func (w *watch) read(now clock.Instant) cache.Read {
 	}
 }
 
+const (
+	// One round in lookUpEvery looks a watch's entry up although its sighting holds. That counts a use, which keeps the entry from eviction.
+	lookUpEvery = 4
+	// A watch is fetched from memory while so many before it are read.
+	watchesAhead = 8
+)
+
 // reader has the memory in which watches are read.
 type reader struct {
-	hub    *Hub
+	hub *Hub
+	// keys are those to look up, and places says whose they are.
 	keys   [][]byte
+	places []int
 	batch  cache.Batch
 	hits   cache.Hits
 	slow   cache.Read
@@ -72,20 +81,21 @@ func (r *reader) read(now clock.Instant, s *set, watches []*watch, inRound bool)
 	if len(watches) == 0 || !s.hasRoom() {
 		return 0
 	}
-	for _, w := range watches {
-		prefetch.Value(w)
-	}
-	r.keys = r.keys[:0]
-	for _, w := range watches {
-		if !skips(w) {
-			prefetch.Text(w.key)
-			r.keys = append(r.keys, keyspace.View(w.key))
+	r.hits.Batch, r.hits.Read.Mode, r.hits.Read.Arrived, r.hits.Read.Lasts = &r.batch, cache.Session, now, lasts
+	r.keys, r.places = r.keys[:0], r.places[:0]
+	for i, w := range watches {
+		prefetch.Value(watches[min(i+watchesAhead, len(watches)-1)])
+		switch looksUp := (s.rounds+uint(w.id))%lookUpEvery == 0; {
+		case skips(w):
+		case inRound && !looksUp && r.isAsSighted(w):
+			w.stays(r.hits.Pass.FreshUntil)
+		default:
+			r.keys, r.places = append(r.keys, keyspace.View(w.key)), append(r.places, i)
 		}
 	}
 	r.batch.Expect(r.keys)
-	r.batch.SkipsRows = inRound
-	r.hits.Batch, r.hits.Read.Mode, r.hits.Read.Arrived, r.hits.Read.Lasts = &r.batch, cache.Session, now, lasts
-	for i, w := range watches {
+	for _, i := range r.places {
+		w := watches[i]
 		if skips(w) {
 			continue
 		}
@@ -94,8 +104,7 @@ func (r *reader) read(now clock.Instant, s *set, watches []*watch, inRound bool)
 		}
 		w.hinted = w.hinted && inRound
 		if r.isAsBefore(w) {
-			s.limitLease(r.hits.Pass.FreshUntil)
-			w.ask = nil
+			w.stays(r.hits.Pass.FreshUntil)
 		} else if !r.try(now, w) {
 			r.hub.misses.add(now, w, inRound)
 		}
@@ -110,13 +119,28 @@ func (r *reader) isAsBefore(w *watch) bool {
 	if !c.Glimpse(h) || w.state != covered || string(h.Pass.Token) != w.token {
 		return false
 	}
-	edition := h.Edition()
-	sameEntry := edition.Known() && edition == w.edition
-	if sameRow := sameEntry || maphash.Bytes(r.hub.seed, h.Row()) == w.print; !sameRow || !c.ConfirmUse(h) {
+	sighting := h.Sighting()
+	if maphash.Bytes(r.hub.seed, h.Row()) != w.print || !c.ConfirmUse(h) {
 		return false
 	}
-	w.edition = edition
+	w.sighting = sighting
 	return true
+}
+
+// isAsSighted is isAsBefore without the look-up, which waits for memory far longer than the rules take.
+func (r *reader) isAsSighted(w *watch) bool {
+	if w.state != covered || !w.sighting.Holds() {
+		return false
+	}
+	h := &r.hits
+	h.Read.Key, h.Read.Token = keyspace.View(w.key), keyspace.View(w.token)
+	return r.hub.options.Cache.HitAgain(h, &w.sighting) && string(h.Pass.Token) == w.token
+}
+
+// stays takes an answer from memory that has nothing to tell.
+func (w *watch) stays(freshUntil clock.Instant) {
+	w.set.limitLease(freshUntil)
+	w.ask = nil
 }
 
 // try reports whether the cache has answered a watch at once.
@@ -181,7 +205,7 @@ func (w *watch) cover(a *cache.Answer) {
 		w.tell(event)
 	}
 	w.state, w.print, w.printed, w.brought, w.explained = covered, quick, true, nil, false
-	w.edition = 0
+	w.sighting = cache.Sighting{}
 	w.set.limitLease(a.FreshUntil)
 }
 
