@@ -103,6 +103,40 @@ func TestWhatAWatcherHears(t *testing.T) {
 	}
 }
 
+func TestAWatcherThatSeesALeaseEndDuringItsRenewalIsWokenAgain(t *testing.T) {
+	s := newStory()
+	s.reply(900*ms, "a")
+	replyTakenAt := s.now.Add(899 * ms)
+	s.set.Call(replyTakenAt)
+	s.now, s.woken = s.now.Add(900*ms), true
+	s.listen()
+	s.Take(replyTakenAt, s.set, 900*ms, nil)
+	if s.listen(); !slices.Equal(s.heard, []string{"a", "error", "a"}) {
+		t.Errorf("heard %q", s.heard)
+	}
+}
+
+func TestAWatcherThatLooksInTheMiddleOfAReplyGetsNoRowUnderAnEarlierLease(t *testing.T) {
+	s := newStory()
+	s.reply(900 * ms)
+	other := s.Add(s.now, "trips:2", "", func() {})
+	s.set.Keep = func(row []byte, key string) []byte {
+		if key == other.Key {
+			s.woken = true
+			s.listen()
+		}
+		return row
+	}
+	s.set.Call(s.now)
+	s.Take(s.now, s.set, 0, []watching.Event{
+		{ID: s.watch.id, Status: read.Found, Digest: watching.Digest{1}, Text: []byte("a")},
+		{ID: other.id, Status: read.Found, Digest: watching.Digest{1}},
+	})
+	if s.listen(); !slices.Equal(s.heard, []string{"error"}) {
+		t.Errorf("heard %q", s.heard)
+	}
+}
+
 func TestALeaseLeavesTimeToTellTheLargestCrowd(t *testing.T) {
 	s := newStory()
 	for range mostWatches - 1 {
