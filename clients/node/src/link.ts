@@ -132,9 +132,9 @@ export class Link<Call extends Get> {
     this.outbox.watch(entries);
   }
 
-  /** When the lease in the reply at hand ends, by this process's clock. */
-  leaseEnd(sentAt: number, leaseMs: number): number {
-    return sentAt + this.skew.left(this.arrival(sentAt), leaseMs);
+  /** How long the lease in the reply at hand lasts, from when its call was sent. */
+  leaseLength(sentAt: number, leaseMs: number): number {
+    return this.skew.left(this.arrival(sentAt), leaseMs);
   }
 
   /** Judges the node's silence up to a time. The socket must have been polled since, or our own stall would count against the node. */

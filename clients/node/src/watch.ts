@@ -1,7 +1,7 @@
 // One key's watch, as its user sees it. Only its latest state is kept, so a slow user skips states and costs no memory.
 
-import { performance } from "node:perf_hooks";
 import { FreshetError } from "./errors.js";
+import { leaseNow } from "./lease-clock.js";
 import type { Sent, Tokens } from "./tokens.js";
 import { DIGEST_BYTES } from "./watch-wire.js";
 
@@ -24,7 +24,7 @@ export class Update<T> {
   }
 }
 
-/** Says until when its watches are current, by performance.now(). */
+/** Says until when its watches are current, by leaseNow(). */
 export interface Lease {
   readonly deadline: number;
 }
@@ -38,7 +38,7 @@ export class Watch {
   /** Set while the user waits. */
   wake: (() => void) | undefined;
 
-  private lease: Lease = { deadline: performance.now() + FIRST_ROW_MS };
+  private lease: Lease = { deadline: leaseNow() + FIRST_ROW_MS };
   /** The deadline that the lease had before it covered this watch, and which so says nothing of it. */
   private earlierDeadline: number | undefined;
   /** It parses anew for each update, since the user may change a row. */

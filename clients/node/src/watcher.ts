@@ -3,6 +3,7 @@
 import { performance } from "node:perf_hooks";
 import { type Cluster, Health } from "./cluster.js";
 import { FreshetError } from "./errors.js";
+import { leaseNow } from "./lease-clock.js";
 import type { Link } from "./link.js";
 import { columnsOf, parseRow } from "./rows.js";
 import type { Tokens } from "./tokens.js";
@@ -39,8 +40,8 @@ interface Seat {
 class WatchSet {
   readonly seats = new Map<number, Seat>();
   deadline = -Infinity;
-  /** When each unanswered call was sent. */
-  readonly calls: number[] = [];
+  /** When each unanswered call was sent, by performance.now() and by leaseNow(). */
+  readonly calls: { sentAt: number; leaseFrom: number }[] = [];
   private entries: Buffer[] = [];
   private lastId = 0;
 
@@ -64,7 +65,7 @@ class WatchSet {
     while (this.calls.length < (this.entries.length > 0 ? 2 : 1)) {
       let bytes = 0;
       const overflow = this.entries.findIndex((entry) => (bytes += entry.length) > MAX_CALL_BYTES);
-      this.calls.push(performance.now());
+      this.calls.push({ sentAt: performance.now(), leaseFrom: leaseNow() });
       this.link.watch(Buffer.concat(this.entries.splice(0, overflow < 0 ? Infinity : overflow)));
     }
   }
@@ -116,7 +117,7 @@ export class Watcher {
     this.place(seat, performance.now());
     try {
       while (!signal?.aborted) {
-        const update = watch.take(performance.now());
+        const update = watch.take(leaseNow());
         if (update) {
           if (tokens) grown(tokens);
           yield update;
@@ -180,17 +181,18 @@ export class Watcher {
 
   private changed(set: WatchSet, body: Buffer): void {
     const { leaseMs, events } = parseChanges(body);
-    const sentAt = set.calls.shift();
-    if (sentAt === undefined) throw new Error("it replied to a call that was not sent");
+    const call = set.calls.shift();
+    if (!call) throw new Error("it replied to a call that was not sent");
     const now = performance.now();
-    const hadLapsed = now >= set.deadline;
     // The events come first, since a watch that they uncover keeps the old deadline.
     for (const event of events) {
       const seat = set.seats.get(event.id);
       if (seat) this.apply(set, seat, event, now);
     }
-    set.deadline = set.link.leaseEnd(sentAt, leaseMs) - this.seats.size * TELL_MS;
-    if (hadLapsed) for (const { watch } of set.seats.values()) watch.review(now);
+    const leaseTime = leaseNow();
+    const hadLapsed = leaseTime >= set.deadline;
+    set.deadline = call.leaseFrom + set.link.leaseLength(call.sentAt, leaseMs) - this.seats.size * TELL_MS;
+    if (hadLapsed) for (const { watch } of set.seats.values()) watch.review(leaseTime);
     set.call();
   }
 
@@ -233,14 +235,14 @@ export class Watcher {
   /** Node polls the sockets between a timer and an immediate, so this has seen all that came before the timer. */
   private readonly tick = (polledAfter: number) => {
     if (this.closed) return;
-    const now = performance.now();
+    const [now, leaseTime] = [performance.now(), leaseNow()];
     for (const set of this.sets.values()) {
       if (set.link.draining) set.link.close(new Error("it is stopping"));
-      else if (polledAfter - (set.calls[0] ?? now) > HANG_UP_MS) set.link.close(new Error("it has stopped answering"));
-      else if (now >= set.deadline) for (const { watch } of set.seats.values()) watch.review(now);
+      else if (polledAfter - (set.calls[0]?.sentAt ?? now) > HANG_UP_MS) set.link.close(new Error("it has stopped answering"));
+      else if (leaseTime >= set.deadline) for (const { watch } of set.seats.values()) watch.review(leaseTime);
     }
     for (const seat of this.unseated) if (now >= seat.retryAt) this.place(seat, now);
-    for (const seats of [this.unseated, this.uncovered]) for (const { watch } of seats) watch.review(now);
+    for (const seats of [this.unseated, this.uncovered]) for (const { watch } of seats) watch.review(leaseTime);
   };
 }
 

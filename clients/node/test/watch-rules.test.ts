@@ -46,6 +46,18 @@ test("a lease is not taken from a node whose clock has stood still", async (t) =
   assert.equal(await first(cache), "not_current");
 });
 
+test("a lease ends while the machine is suspended", async (t) => {
+  const { near, far, cache } = await pair(t);
+  near.leaseMs = far.leaseMs = 65_000; // Longer than this test waits.
+  const updates = cache.watch("t:1", { signal: AbortSignal.timeout(PATIENCE_MS) });
+  t.after(() => updates.return());
+  while ((await updates.next()).value?.error);
+  near.frozen = far.frozen = true;
+  const wallClock = Date.now;
+  t.mock.method(Date, "now", () => wallClock() + 3_600_000);
+  assert.equal((await updates.next()).value?.error?.code, "not_current");
+});
+
 test("the time that a node has lost comes off a lease that was proved before it woke", () => {
   const skew = new Skew();
   skew.meet(1000, 5000, 0);

@@ -1,6 +1,7 @@
 """Watches on scripted nodes."""
 
 import struct
+import threading
 import time
 from contextlib import suppress
 
@@ -10,7 +11,7 @@ import freshet
 from freshet import _wire as wire
 from freshet._skew import Skew
 from freshet._watch_wire import Event, parse_changes
-from sandbox import eventually
+from sandbox import PATIENCE, eventually
 from test_dispatch import Pair, pair
 
 __all__ = ["pair"]
@@ -60,6 +61,21 @@ def test_a_lease_is_not_taken_from_a_node_whose_clock_stood_still(pair: Pair) ->
     long_ago = time.monotonic_ns() - 1000 * 10**9
     pair.near.clock = pair.far.clock = lambda: long_ago
     assert first(pair.cache) == "not_current"
+
+
+def test_a_lease_ends_while_the_machine_is_suspended(pair: Pair, monkeypatch: pytest.MonkeyPatch) -> None:
+    pair.near.lease_ms = pair.far.lease_ms = 65_000  # Longer than this test waits.
+    watch = pair.cache.watch("t:1")
+    updates, giving_up = iter(watch), threading.Timer(PATIENCE, watch.close)
+    next(update for update in updates if not update.error)
+    pair.near.reply = pair.far.reply = "freeze"
+    clock = time.clock_gettime
+    monkeypatch.setattr(time, "clock_gettime", lambda kind: clock(kind) + 3600)
+    giving_up.start()
+    try:
+        assert isinstance(next(updates).error, freshet.NotCurrentError)
+    finally:
+        giving_up.cancel()
 
 
 def test_the_time_that_a_node_has_lost_comes_off_a_lease_that_was_proved_before_it_woke() -> None:

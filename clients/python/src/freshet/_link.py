@@ -163,9 +163,9 @@ class Link:
         if suspect and quiet > _LAPSE * self.patience:
             self.probation.impose(polled_after)
 
-    def lease_end(self, sent_at: float, lease: float) -> float:
-        """When the lease in the reply at hand ends, by this process's clock."""
-        return sent_at + self.skew.left(self._arrival(sent_at), lease)
+    def lease_length(self, sent_at: float, lease: float) -> float:
+        """How long the lease in the reply at hand lasts, from when its call was sent."""
+        return self.skew.left(self._arrival(sent_at), lease)
 
     def flush(self) -> None:
         """Writes as much of the outbox as the socket takes."""

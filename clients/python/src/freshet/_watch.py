@@ -4,11 +4,11 @@ from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import suppress
 from functools import partial
-from time import monotonic
 from weakref import WeakValueDictionary
 
 from ._calls import encoded
 from ._errors import InvalidError
+from ._lease_clock import lease_now
 from ._tokens import Tokens
 from ._watched import Update, Watched
 from ._watcher import TELL_TASK, TELL_THREAD, Seat, Watcher
@@ -91,7 +91,7 @@ class Watch:
 
     def _take(self, watched: Watched, wake: Callable[[], object]) -> Update | None:
         with self._watcher.lock:
-            update = watched.take(monotonic())
+            update = watched.take(lease_now())
             watched.waiter = None if update else wake
         if update and self._tokens:
             self._grown(self._tokens)

@@ -3,11 +3,11 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 from math import inf
-from time import monotonic
 from typing import Any
 
 from ._calls import encoded
 from ._errors import FreshetError, NotCurrentError, WriteLostError
+from ._lease_clock import lease_now
 from ._tokens import Sent, Tokens
 from ._watch_wire import NO_DIGEST
 
@@ -37,7 +37,7 @@ class Update:
 @dataclass
 class Lease:
     deadline: float
-    """Until when its watches are current, by time.monotonic()."""
+    """Until when its watches are current, by lease_now()."""
 
 
 class Watched:
@@ -55,7 +55,7 @@ class Watched:
         """Set while the user waits."""
 
         self._tokens = tokens
-        self._lease = Lease(monotonic() + _FIRST_ROW)
+        self._lease = Lease(lease_now() + _FIRST_ROW)
         self._earlier_deadline: float | None = None
         """The deadline that the lease had before it covered this watch, and which so says nothing of it."""
         self._reason = "no node has answered"

@@ -9,9 +9,11 @@ from dataclasses import dataclass
 from functools import partial
 from math import inf
 from time import monotonic
+from typing import NamedTuple
 
 from . import _wire as wire
 from ._errors import ClosedError, InvalidError, OverloadedError, RefusedError
+from ._lease_clock import lease_now
 from ._link import Link
 from ._rows import parse_row
 from ._waiting import Engine
@@ -48,6 +50,13 @@ class Seat:
     """How long it will wait if it is turned away."""
 
 
+class _Call(NamedTuple):
+    """When a call was sent, by monotonic() and by lease_now()."""
+
+    sent_at: float
+    lease_from: float
+
+
 class _Set:
     """The watches on one connection."""
 
@@ -55,8 +64,8 @@ class _Set:
         self.link = link
         self.seats: dict[int, Seat] = {}
         self.lease = Lease(-inf)
-        self.calls: deque[float] = deque()
-        """When each unanswered call was sent."""
+        self.calls: deque[_Call] = deque()
+        """Those that are unanswered."""
         self._entries: deque[bytes] = deque()
         self._last_id = 0
 
@@ -77,7 +86,7 @@ class _Set:
             body = bytearray()
             while self._entries and len(body) + len(self._entries[0]) <= MAX_CALL_BYTES:
                 body += self._entries.popleft()
-            self.calls.append(monotonic())
+            self.calls.append(_Call(monotonic(), lease_now()))
             self.link.outbox += wire.frame_head.pack(1 + len(body), wire.WATCH) + body
 
     def review(self, now: float) -> None:
@@ -143,20 +152,21 @@ class Watcher:
             self._tell_time, seat.tell_time = self._tell_time - seat.tell_time, 0.0
             self._vacate(seat)
             seat.watched.wake()
+        lease_time = lease_now()
         for link, each in list(self._sets.items()):
             if link.draining:
                 self._cluster.drop(link, ConnectionError("it is stopping"))
-            elif each.calls and polled_after - each.calls[0] > _HANG_UP:
+            elif each.calls and polled_after - each.calls[0].sent_at > _HANG_UP:
                 self._cluster.drop(link, TimeoutError("it has stopped answering"))
             if not link.open:
                 for seat in list(self._sets.pop(link).seats.values()):
                     self._unseat(seat, "no node that holds the key has answered", now)
-            elif now >= each.lease.deadline:
-                each.review(now)
+            elif lease_time >= each.lease.deadline:
+                each.review(lease_time)
         for seat in [seat for seat in self._unseated if now >= seat.retry_at]:
             self._place(seat, now)
         for seat in (*self._unseated, *self._uncovered):
-            seat.watched.review(now)
+            seat.watched.review(lease_time)
         self.engine.dispatcher.flush()
 
     def _place(self, seat: Seat, now: float) -> None:
@@ -190,15 +200,15 @@ class Watcher:
 
     def _changed(self, each: _Set, body: bytes) -> None:
         lease, events = parse_changes(body)
-        sent_at, now = each.calls.popleft(), monotonic()
-        had_lapsed = now >= each.lease.deadline
+        call, now, lease_time = each.calls.popleft(), monotonic(), lease_now()
+        had_lapsed = lease_time >= each.lease.deadline
         # The events come first, since a watch that they uncover keeps the old deadline.
         for event in events:
             if seat := each.seats.get(event.id):
                 self._apply(each, seat, event, now)
-        each.lease.deadline = each.link.lease_end(sent_at, lease) - self._tell_time
+        each.lease.deadline = call.lease_from + each.link.lease_length(call.sent_at, lease) - self._tell_time
         if had_lapsed:
-            each.review(now)
+            each.review(lease_time)
         each.call()
 
     def _apply(self, each: _Set, seat: Seat, event: Event, now: float) -> None:
