@@ -3,6 +3,7 @@
 import struct
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
@@ -54,6 +55,28 @@ def test_a_crowd_shortens_the_lease_and_is_no_larger_than_can_be_told(
 
     watch.close()
     eventually("a watch that has left makes room", has_room)
+
+
+def test_a_crowd_of_threads_does_not_queue_ahead_of_the_watchers_thread(pair: Pair) -> None:
+    watcher = pair.cache.watch("t:1")._watcher
+    lock, queue, lengths = watcher.lock, [], []
+
+    class SlowLock:
+        def __enter__(self) -> None:
+            queue.append(self)
+            lengths.append(len(queue))
+            lock.acquire()
+            queue.pop()
+            time.sleep(0.001)
+
+        def __exit__(self, *_: object) -> None:
+            lock.release()
+
+    watcher.lock = SlowLock()  # type: ignore[assignment]
+    with ThreadPoolExecutor(50) as threads:
+        list(threads.map(first, [pair.cache] * 50))
+    assert len(lengths) >= 100
+    assert max(lengths) <= 3  # One from each door, and that thread.
 
 
 def test_a_lease_is_not_taken_from_a_node_whose_clock_stood_still(pair: Pair) -> None:

@@ -48,6 +48,7 @@ class Watch:
         self._tokens = tokens
         self._grown = grown
         self._seat: Seat | None = None
+        self._has_row = False
         self._closed = False
 
     def __iter__(self) -> Iterator[Update]:
@@ -90,9 +91,11 @@ class Watch:
         return seat.watched
 
     def _take(self, watched: Watched, wake: Callable[[], object]) -> Update | None:
-        with self._watcher.lock:
+        with self._watcher.door(self._has_row), self._watcher.lock:
             update = watched.take(lease_now())
             watched.waiter = None if update else wake
+        if update:
+            self._has_row = not update.error
         if update and self._tokens:
             self._grown(self._tokens)
         return update

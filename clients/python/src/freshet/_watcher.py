@@ -5,6 +5,7 @@ A watch is current only while that node's lease runs, by this process's clock, s
 
 import threading
 from collections import deque
+from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from functools import partial
 from math import inf
@@ -100,6 +101,7 @@ class Watcher:
     def __init__(self, engine: Engine) -> None:
         self.engine = engine
         self.lock = engine.dispatcher.lock
+        self._front_door, self._back_door = threading.Lock(), threading.Lock()
         self._cluster = engine.dispatcher.cluster
         self._sets: dict[Link, _Set] = {}
         self._unseated: set[Seat] = set()
@@ -114,8 +116,15 @@ class Watcher:
         self.engine.start(wait=False)
         threading.Thread(target=self._run, name="freshet-watches", daemon=True).start()
 
+    def door(self, has_row: bool) -> AbstractContextManager[bool]:
+        """Users take this before the lock, so the watcher's thread waits behind two of them at most.
+
+        Those who believe a row must be told in time, so they do not queue with a crowd that is starting.
+        """
+        return self._front_door if has_row else self._back_door
+
     def enter(self, seat: Seat) -> None:
-        with self.lock:
+        with self.door(has_row=False), self.lock:
             if not self._running:
                 raise ClosedError("the cache has been closed", seat.watched.key)
             if self._tell_time + seat.tell_time > _MOST_TELL_TIME:
