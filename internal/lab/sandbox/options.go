@@ -45,8 +45,8 @@ type Options struct {
 	Zones int
 	// Copies is the nodes' setting. Zero leaves it out of their files, which means auto.
 	Copies placement.Copies
-	// PeerRoundTrip is added between nodes.
-	PeerRoundTrip time.Duration
+	// PeerRoundTrip is added between nodes, and StoreRoundTrip between a node and a member.
+	PeerRoundTrip, StoreRoundTrip time.Duration
 	// PortBase is the client port of node 0, which the others follow. Their HTTP ports are 100
 	// higher where those are free. Zero picks free ports.
 	PortBase int

@@ -125,7 +125,7 @@ func (sh *shard) addProxy(server *pgshard.Member) (_ string, err error) {
 	m.addr, err = sh.sandbox.listen(func(addr string) (*relay.Relay, error) {
 		return pgproxy.Listen(pgproxy.Options{
 			Listen: addr, Upstream: server.Addr, TierRole: pgshard.TierRole,
-			Audit: sh.audit, Streams: &sh.streams, Path: path,
+			Audit: sh.audit, Streams: &sh.streams, Path: path, RoundTrip: sh.sandbox.opts.StoreRoundTrip,
 		})
 	})
 	m.dsn = server.DSNAt(m.addr)

@@ -12,6 +12,7 @@ import (
 	"io"
 	"net"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -38,6 +39,8 @@ type Options struct {
 	Streams *Streams
 	// Path, if set, returns the valves that a caller's traffic passes through.
 	Path func(Caller) relay.Path
+	// RoundTrip is added to the tier's connections.
+	RoundTrip time.Duration
 }
 
 // Listen starts a proxy.
@@ -65,6 +68,9 @@ func (o Options) route(ctx context.Context, client net.Conn, hangUp func()) (rel
 		}
 		s := &stream{streams: o.Streams, session: session, hangUp: hangUp}
 		route.Up, route.Down = s.up, s.down
+	}
+	if o.RoundTrip > 0 {
+		route.Down = distant(route.Down, o.RoundTrip)
 	}
 	return route, nil
 }
@@ -120,5 +126,18 @@ func observed(observe func(batch)) relay.Pump {
 				return
 			}
 		}
+	}
+}
+
+// distant puts a long wire ahead of a pump.
+func distant(pump relay.Pump, delay time.Duration) relay.Pump {
+	return func(ctx context.Context, to io.Writer, from io.Reader) {
+		late, wire := io.Pipe()
+		defer late.Close()
+		go func() {
+			defer wire.Close()
+			relay.Delay(delay)(ctx, wire, from)
+		}()
+		pump(ctx, to, late)
 	}
 }
