@@ -3,9 +3,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"math/rand/v2"
-	"slices"
+	"net/http"
 	"sync"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/lab/sandbox"
+	"github.com/freshet/freshet/internal/node/admin"
 )
 
 const (
@@ -23,50 +26,54 @@ const (
 	writeSQL = "INSERT INTO " + sandbox.Table + " AS t (id, rev) VALUES ($1, 1) ON CONFLICT (id) DO UPDATE SET rev = t.rev + 1"
 )
 
-// events has the times at which something succeeded, in order.
-type events struct {
-	mu    sync.Mutex
-	times []time.Time
+// gauge follows a duration from one reset to the next.
+type gauge struct {
+	mu      sync.Mutex
+	resetAt time.Time
+	seen    summary
 }
 
-func (e *events) note() {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.times = append(e.times, time.Now())
+// summary has the time from a reset to the first note, and the greatest value that was noted.
+type summary struct{ first, most time.Duration }
+
+func (g *gauge) note(value time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.seen = summary{cmp.Or(g.seen.first, time.Since(g.resetAt)), max(g.seen.most, value)}
 }
 
-// since returns the times after an instant, and then the present.
-func (e *events) since(from time.Time) []time.Time {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	first, _ := slices.BinarySearchFunc(e.times, from, time.Time.Compare)
-	return append(slices.Clone(e.times[first:]), time.Now())
+func (g *gauge) reset() (seen summary) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	seen, g.seen, g.resetAt = g.seen, summary{}, time.Now()
+	return seen
 }
 
-func (e *events) firstAfter(from time.Time) time.Time { return e.since(from)[0] }
-
-func (e *events) longestPause(from time.Time) (longest time.Duration) {
-	for _, at := range e.since(from) {
-		longest, from = max(longest, at.Sub(from)), at
-	}
-	return longest
-}
-
-// readStrictly reads a row that nobody writes, without waiting for the last answer.
-func readStrictly(ctx context.Context, client *freshet.Client, answers *events) {
-	var reads sync.WaitGroup
-	defer reads.Wait()
+// watchHorizon notes the age of a node's horizon, whenever the node answers.
+func watchHorizon(ctx context.Context, address string, ages *gauge) {
 	for ; ctx.Err() == nil; pause(ctx, readInterval) {
-		reads.Go(func() {
-			if _, err := client.GetStrict(ctx, freshet.Key(sandbox.Table, -1)); err == nil {
-				answers.note()
-			}
-		})
+		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/v1/status", nil) // The sandbox made the address.
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			continue
+		}
+		var status admin.Status
+		if json.NewDecoder(response.Body).Decode(&status) == nil && len(status.Shards) == 1 {
+			ages.note(status.Shards[0].HorizonAge)
+		}
+		response.Body.Close()
+	}
+}
+
+// read asks for the writers' rows, without waiting for the last answer.
+func read(ctx context.Context, client *freshet.Client, rows int) {
+	for ; ctx.Err() == nil; pause(ctx, readInterval) {
+		client.GetAsync(ctx, freshet.Key(sandbox.Table, rand.N(rows+1)), func(freshet.Row, error) {})
 	}
 }
 
 // write updates one row again and again, and logs in to the primary anew after each failure.
-func write(ctx context.Context, box *sandbox.Sandbox, id int, commits *events) {
+func write(ctx context.Context, box *sandbox.Sandbox, id int, commits *gauge) {
 	for ; ctx.Err() == nil; pause(ctx, retryInterval) {
 		conn, err := pgx.Connect(ctx, box.PrimaryDSN(0))
 		if err != nil {
@@ -76,7 +83,7 @@ func write(ctx context.Context, box *sandbox.Sandbox, id int, commits *events) {
 			if _, err := conn.Exec(ctx, writeSQL, id); err != nil {
 				break
 			}
-			commits.note()
+			commits.note(0)
 			pause(ctx, rand.N(2*writeInterval))
 		}
 		_ = conn.Close(ctx) // It has failed already.

@@ -2,8 +2,8 @@
 
 // Command proofgap times how long a busy and distant shard goes without a proof, across a failover and after all nodes restart.
 //
-// The shard's three members share one processor with the logins and commits of many writers. Strict reads leave all the
-// time, and each needs a proof that is newer than itself. So the longest pause between their answers is the gap between proofs.
+// The shard's three members share one processor with the logins and commits of many writers. The figure is the greatest age
+// that a node's horizon reaches, which after a restart is the time from that node's start to its first proof.
 // The programs that are given take turns, each time in a new sandbox:
 //
 //	go run ./internal/lab/proofgap -runs 5 bin/freshet-before bin/freshet
@@ -73,7 +73,7 @@ func (o options) compare(programs []string) (err error) {
 			if err != nil {
 				return fmt.Errorf("%s: %w", name, err)
 			}
-			fmt.Printf("%s: failover: no proof for %.2f s, first write %.2f s after the promotion; restart: no proof for %.2f s\n",
+			fmt.Printf("%s: failover %.2f s, first write %.2f s after the promotion, restart %.2f s\n",
 				name, t.failover.Seconds(), t.admission.Seconds(), t.restart.Seconds())
 		}
 	}
@@ -109,27 +109,30 @@ func (o options) measure(ctx context.Context, program, dir string) (t timings, e
 	defer load.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	var answers, commits events
-	load.Go(func() { readStrictly(ctx, client, &answers) })
+	var oldest, firstCommit gauge
+	load.Go(func() { read(ctx, client, o.writers) })
+	for _, node := range box.Info().Nodes {
+		load.Go(func() { watchHorizon(ctx, node.HTTP, &oldest) })
+	}
 	for id := range o.writers {
-		load.Go(func() { write(ctx, box, id, &commits) })
+		load.Go(func() { write(ctx, box, id, &firstCommit) })
 	}
 	pause(ctx, settling)
 
-	crashed, second := time.Now(), workload.Seconds(1)
+	oldest.reset()
+	second := workload.Seconds(1)
 	if err := box.Fault(ctx, workload.Fault{Do: workload.PrimaryCrash, PromoteAfter: &second}); err != nil {
 		return t, err
 	}
-	promoted := time.Now()
+	firstCommit.reset()
 	pause(ctx, settling)
-	t.failover, t.admission = answers.longestPause(crashed), commits.firstAfter(promoted).Sub(promoted)
+	t.failover, t.admission = oldest.reset().most, firstCommit.reset().first
 
-	stopped := time.Now()
 	if err := box.Fault(ctx, workload.Fault{Do: workload.AllNodesRestart}); err != nil {
 		return t, err
 	}
 	pause(ctx, settling)
-	t.restart = answers.longestPause(stopped)
+	t.restart = oldest.reset().most
 	return t, ctx.Err()
 }
 

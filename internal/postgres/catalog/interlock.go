@@ -60,11 +60,14 @@ type interlockFact struct {
 	Guarded, Confined bool
 }
 
+// HasInterlockSQL returns one value, which is that of HasInterlock.
+const HasInterlockSQL = `SELECT count(DISTINCT proname) = 6 FROM pg_proc
+WHERE proname IN ('seal', 'unadmitted', 'leaky', 'guarded', 'confined', 'is_stamped') AND pronamespace = to_regnamespace('freshet')
+  AND has_schema_privilege(pronamespace, 'USAGE') AND has_function_privilege(oid, 'EXECUTE')`
+
 // HasInterlock reports whether the role can call the functions by which the set-up shows its interlock.
 func HasInterlock(ctx context.Context, conn *pgconn.PgConn) (bool, error) {
-	rows, err := postgres.Query(ctx, conn, `SELECT count(DISTINCT proname) = 6 FROM pg_proc
-WHERE proname IN ('seal', 'unadmitted', 'leaky', 'guarded', 'confined', 'is_stamped') AND pronamespace = to_regnamespace('freshet')
-  AND has_schema_privilege(pronamespace, 'USAGE') AND has_function_privilege(oid, 'EXECUTE')`)
+	rows, err := postgres.Query(ctx, conn, HasInterlockSQL)
 	return len(rows) == 1 && rows[0][0] == "t", err
 }
 

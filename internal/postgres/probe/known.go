@@ -1,13 +1,11 @@
 package probe
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"reflect"
 	"slices"
-
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -56,51 +54,48 @@ type known struct {
 	once bool
 }
 
-func (k *known) load(ctx context.Context, conn *pgconn.PgConn, target postgres.Target, seen marks) error {
-	tables := k.catalog
+// load takes two round trips, besides those of a new catalog.
+func (k *known) load(ctx context.Context, target postgres.Target, seen marks) (err error) {
+	s, tables := seen.session, k.catalog
+	var batch postgres.Batch
 	if tables == nil || !seen.setUp || !k.marks.setUp || k.marks.fingerprint != seen.fingerprint || k.marks.epoch == 0 || k.marks.currency != seen.currency {
-		var err error
-		if tables, err = seen.session.watch.load(ctx, seen, target.Spec); err != nil {
+		if tables, err = s.watch.load(ctx, seen, target.Spec); err != nil {
 			return err
 		}
-		if now, err := postgres.Query(ctx, conn, "SELECT "+catalog.Currencies); len(now) != 1 || now[0][0] != seen.session.currencies {
-			return cmp.Or(err, errCurrency)
-		}
+		batch.Add("SELECT "+catalog.Currencies, func(now [][]string) error {
+			if len(now) != 1 || now[0][0] != s.currencies {
+				return errCurrency
+			}
+			return nil
+		})
 	}
-	interlocked, err := catalog.HasInterlock(ctx, conn)
-	if err != nil {
-		return err
-	}
-	seen.session.findInterlock(interlocked)
-	seen.session.relations = 0
+	batch.Add(catalog.HasInterlockSQL, func(rows [][]string) error {
+		s.findInterlock(rows[0][0] == "t")
+		return nil
+	})
+	s.relations = 0
 	for _, table := range tables.Tables {
-		seen.session.relations += len(table.Relations)
+		s.relations += len(table.Relations)
 	}
-	if seen.session != k.marks.session || seen.timeline != k.marks.timeline {
+	if s != k.marks.session || seen.timeline != k.marks.timeline {
 		k.writers = writers{}
 	}
-	if err := k.writers.loaded(ctx, conn, tables); err != nil {
-		return err
-	}
+	k.writers.loaded(&batch, tables)
 	if seen.setUp {
 		seen.fingerprint = tables.Fingerprint
 	}
 	ownership := &origin.Ownership{Shard: target.Shard}
 	if seen.setUp && seen.epoch != 0 { // zero means that freshet.shard has lost its row
-		if ownership, err = catalog.LoadOwnership(ctx, conn); err != nil {
-			return err
-		}
+		ownership = catalog.AskOwnership(&batch)
 	} else {
 		tables = k.unserved(tables)
 	}
-
 	if k.notes, k.tickets = nil, nil; seen.primary && seen.setUp {
-		if k.notes, err = loadNotes(ctx, conn); err != nil {
-			return err
-		}
-		if k.tickets, err = seen.session.loadTickets(ctx, ownership); err != nil {
-			return err
-		}
+		askNotes(&batch, &k.notes)
+		s.askTickets(&batch, ownership, &k.tickets)
+	}
+	if err := batch.Run(ctx, s.conn); err != nil {
+		return fmt.Errorf("read the set-up's records: %w", catalog.WithSetUpHint(err))
 	}
 
 	k.marks = seen

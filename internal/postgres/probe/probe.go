@@ -207,7 +207,7 @@ func (p *Prober) sample(ctx context.Context, question origin.Question) (origin.S
 		}
 		p.target.Caller().Leave()
 		p.progress()
-		if err := p.known.load(ctx, p.session.conn, p.target, seen); err != nil {
+		if err := p.known.load(ctx, p.target, seen); err != nil {
 			return origin.Sample{}, err
 		}
 		p.progress()

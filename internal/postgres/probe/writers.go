@@ -49,11 +49,17 @@ type tableWriters struct {
 	open          []string
 }
 
-// loaded must be called after each load of the catalog.
-func (w *writers) loaded(ctx context.Context, conn *pgconn.PgConn, catalog *origin.Catalog) (err error) {
-	if w.nextXID, err = queryNumber(ctx, conn, sqltext.NextXID); err != nil {
+// loaded must be called after each load of the catalog. It takes effect when the batch runs.
+func (w *writers) loaded(batch *postgres.Batch, catalog *origin.Catalog) {
+	batch.Add(sqltext.NextXID, func(rows [][]string) (err error) {
+		if w.nextXID, err = soleNumber(rows); err == nil {
+			w.follow(catalog)
+		}
 		return err
-	}
+	})
+}
+
+func (w *writers) follow(catalog *origin.Catalog) {
 	tables := map[string]*tableWriters{}
 	for i := range catalog.Tables {
 		table := &catalog.Tables[i]
@@ -65,7 +71,6 @@ func (w *writers) loaded(ctx context.Context, conn *pgconn.PgConn, catalog *orig
 	}
 	w.tables, w.lookedAt = tables, time.Time{}
 	w.list()
-	return nil
 }
 
 // look finds out which old writers have ended. A position that is read afterwards is past their
@@ -128,6 +133,13 @@ func queryNumber(ctx context.Context, conn *pgconn.PgConn, sql string) (uint64, 
 	rows, err := postgres.Query(ctx, conn, sql)
 	if len(rows) != 1 {
 		return 0, cmp.Or(err, errShape)
+	}
+	return strconv.ParseUint(rows[0][0], 10, 64)
+}
+
+func soleNumber(rows [][]string) (uint64, error) {
+	if len(rows) != 1 {
+		return 0, errShape
 	}
 	return strconv.ParseUint(rows[0][0], 10, 64)
 }
