@@ -25,11 +25,14 @@ func (b *Batch) Add(sql string, take func(rows [][]string) error) {
 	b.queries = append(b.queries, batched{sql, take})
 }
 
+// Empty reports whether no query is queued.
+func (b *Batch) Empty() bool { return len(b.queries) == 0 }
+
 // Run makes round trips until the batch is empty. It returns the first error at once, since the queries behind that one might
 // each wait for the same lock. The connection outlasts an error only if no such query was sent.
 func (b *Batch) Run(ctx context.Context, conn *pgconn.PgConn) error {
 	receive := func() (pgproto3.BackendMessage, error) { return conn.ReceiveMessage(ctx) }
-	for len(b.queries) > 0 {
+	for !b.Empty() {
 		// After a slow write, pgconn may still be reading on a goroutine of its own.
 		if err := conn.SyncConn(ctx); err != nil {
 			return err

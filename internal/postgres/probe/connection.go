@@ -108,10 +108,14 @@ type connection struct {
 	standbys     standbys
 	showing      showing
 
+	// ahead has queries that leave with the next exchange, and are run and taken before its own.
+	ahead postgres.Batch
 	// limitSQL is what limitSilence has yet to run.
 	limitSQL string
 	// prepareSlots is the SQL that readies lookAtSlots.
-	prepareSlots          string
+	prepareSlots string
+	// slots is the answer to that, until a sample has it.
+	slots                 *reply
 	confirmationsPrepared bool
 	// basis is nil unless the last reading found the same role, settings and receiver throughout.
 	basis *basis
@@ -161,7 +165,9 @@ func connect(ctx context.Context, target postgres.Target, silence time.Duration)
 
 // prepare readies the statements. It is not an error that the catalog's finds no set-up.
 func (s *connection) prepare(ctx context.Context) error {
-	s.task.Leave()
+	if err := s.leaveLoop(ctx); err != nil {
+		return err
+	}
 	if _, err := postgres.Query(ctx, s.conn, prepareSQL+";"+s.prepareSlots); err != nil {
 		return err
 	}
@@ -178,18 +184,39 @@ func (s *connection) prepare(ctx context.Context) error {
 //
 //  1. A busy node takes over a second to digest a large catalog, and the member ends the session.
 //  2. The next session reads the whole catalog again, and so on for ever.
-func (s *connection) limitSilence(ctx context.Context) error {
-	if s.limitSQL == "" {
-		return nil
+func (s *connection) limitSilence() {
+	if s.limitSQL != "" {
+		s.ahead.Add(s.limitSQL, nil)
+		s.limitSQL = ""
 	}
-	_, err := s.exchange(ctx, []string{s.limitSQL})
-	s.limitSQL = ""
+}
+
+// exchange sends the queries together, behind those of ahead, and collects their rows. After an error the connection is
+// out of step and must be closed.
+func (s *connection) exchange(ctx context.Context, queries []string) (*reply, error) {
+	r, err := s.roundTrip(ctx, queries)
+	if err != nil {
+		return nil, err
+	}
+	return r, s.flush(ctx)
+}
+
+// leaveLoop comes before a slow step. Writers may be waiting for an admission that is in ahead.
+func (s *connection) leaveLoop(ctx context.Context) error {
+	err := s.flush(ctx)
+	s.task.Leave()
 	return err
 }
 
-// exchange sends the queries together and collects their rows. After an error the connection is
-// out of step and must be closed.
-func (s *connection) exchange(ctx context.Context, queries []string) (*reply, error) {
+// flush runs what is left in ahead, and whatever its answers add.
+func (s *connection) flush(ctx context.Context) (err error) {
+	for err == nil && !s.ahead.Empty() {
+		_, err = s.roundTrip(ctx, nil)
+	}
+	return err
+}
+
+func (s *connection) roundTrip(ctx context.Context, queries []string) (*reply, error) {
 	// After a slow write, pgconn may still be reading on a goroutine of its own.
 	if err := s.conn.SyncConn(ctx); err != nil {
 		return nil, err
@@ -197,11 +224,15 @@ func (s *connection) exchange(ctx context.Context, queries []string) (*reply, er
 	s.task.Attend(s.conn.Conn(), true)
 	defer s.task.Attend(s.conn.Conn(), false)
 	frontend := s.conn.Frontend()
+	ahead := s.ahead.Send(frontend)
 	for _, query := range queries {
 		frontend.SendQuery(&pgproto3.Query{String: query})
 	}
 	if err := frontend.Flush(); err != nil {
 		return nil, fmt.Errorf("write: %w", err)
+	}
+	if err := ahead.Receive(frontend.Receive); err != nil {
+		return nil, err
 	}
 	r := &reply{}
 	for pending := len(queries); pending > 0; {

@@ -35,10 +35,6 @@ type basis struct {
 
 // read takes a sample, all but its catalog and ownership. That usually takes one round trip.
 func (s *connection) read(ctx context.Context, question origin.Question) (origin.Sample, marks, error) {
-	// Writers may be waiting, so the lock comes before anything that can be slow.
-	if err := s.admit(ctx, question.Admit); err != nil {
-		return origin.Sample{}, marks{}, err
-	}
 	if due := s.standbys.due(); s.mayGlance(due) {
 		if enough, err := s.glance(ctx, question, due); enough || err != nil {
 			return s.basis.sample, s.basis.marks, err
@@ -119,7 +115,7 @@ func (s *connection) glance(ctx context.Context, question origin.Question, due b
 		s.standbys.at = asked
 	}
 	sample.Standbys, sample.Subscribers, sample.Interlock = s.standbys.list, s.standbys.subscribers, s.interlock.Interlock
-	sample.Interlock.Admitting = s.admission.held
+	sample.Interlock.Admitting = s.admission.held()
 	*last = basis{sample: sample, marks: last.marks, before: before, still: still}
 	return true, r.err
 }

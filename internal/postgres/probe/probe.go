@@ -40,7 +40,7 @@ type Prober struct {
 	last *connection
 	// refusals spaces out the new sessions that the member turns away, or whose first probe it fails.
 	refusals refusal.Backoff
-	// slotsAt is when the slots were last looked at.
+	// slotsAt is when a sample last had the slots.
 	slotsAt time.Time
 
 	// Progress, if set, is called between the steps of a probe that has to connect, or to load the catalog.
@@ -181,10 +181,11 @@ func (p *Prober) sample(ctx context.Context, question origin.Question) (origin.S
 	}
 	var before reading
 	for loads := 0; ; loads++ {
+		// Writers may be waiting, so the admission comes before anything that can be slow.
+		p.session.admit(question.Admit)
 		if p.known.marks.session == p.session {
-			if err := p.known.writers.look(ctx, p.session); err != nil {
-				return origin.Sample{}, err
-			}
+			p.known.writers.look(p.session)
+			p.lookAtSlots()
 		}
 		hurried := loads == 1 && p.session.watch.overtaken && p.known.marks.epoch != 0
 		p.session.watch.paused = hurried
@@ -232,7 +233,7 @@ func (p *Prober) complete(ctx context.Context, r reading, wasLocked origin.Locks
 	sample.LockedAnew = sample.Locked.Without(p.session.unbroken(wasLocked))
 	sample.NextXID, sample.Straddled = origin.XID(p.known.writers.nextXID), p.known.writers.straddled
 	sample.Unsettled = r.unsettled.Tables(sample.Catalog)
-	err := p.lookAtSlots(ctx, &sample)
+	err := p.addSlots(ctx, &sample)
 	return sample, err
 }
 

@@ -10,12 +10,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/postgres"
 )
 
 type testProber struct {
@@ -311,4 +314,12 @@ func TestAProblemThatNoMarkWatchesIsNotKept(t *testing.T) {
 	p.until("the table can be served", func(s origin.Sample) bool {
 		return s.Catalog.Fingerprint != 0 && s.Catalog.Tables[0].Problem == "" && s.Catalog.Tables[0].Plan != ""
 	})
+}
+
+func queryNumber(ctx context.Context, conn *pgconn.PgConn, sql string) (uint64, error) {
+	rows, err := postgres.Query(ctx, conn, sql)
+	if err != nil {
+		return 0, err
+	}
+	return soleNumber(rows)
 }

@@ -23,9 +23,7 @@ func (s *connection) readAll(ctx context.Context, question origin.Question) (ori
 			return origin.Sample{}, marks{}, err
 		}
 	}
-	if err := s.limitSilence(ctx); err != nil {
-		return origin.Sample{}, marks{}, err
-	}
+	s.limitSilence()
 	asked, withStandbys := time.Now(), s.standbys.due() || s.awaitsStandbys()
 	withName := s.asksReceiverName()
 	withRest := s.archived && s.standbys.showsRest
@@ -111,14 +109,15 @@ func (s *connection) readAll(ctx context.Context, question origin.Question) (ori
 	}
 	if sample.Primary && s.admission.led.Timeline == 0 {
 		s.admission.led = s.history
-		if err := s.admit(ctx, question.Admit); err != nil {
+		s.admit(question.Admit)
+		if err := s.flush(ctx); err != nil {
 			return origin.Sample{}, marks{}, err
 		}
 	}
 	if err := s.readPromotion(ctx, &sample); err != nil {
 		return origin.Sample{}, marks{}, err
 	}
-	sample.Interlock.Admitting = s.admission.held
+	sample.Interlock.Admitting = s.admission.held()
 	if s.addReplication(&sample, after); named != sample.Receiver {
 		sample.ReceiverName = ""
 	}

@@ -32,17 +32,24 @@ func prepareSlotsSQL(target postgres.Target) string {
 	return "PREPARE freshet_slots AS " + slots + ";PREPARE freshet_stuck AS " + fill.StuckSQL
 }
 
-// lookAtSlots now and then sets a sample's Overheld and Restart, and ends the fills of frozen nodes. It asks on the probe's
+// lookAtSlots now and then has the next exchange read the slots, and look for the fills of frozen nodes. It asks on the probe's
 // connection, because a new one can be refused, for a changed password or for want of room.
-func (p *Prober) lookAtSlots(ctx context.Context, sample *origin.Sample) error {
-	if time.Since(p.slotsAt) < slotsInterval {
+func (p *Prober) lookAtSlots() {
+	if s := p.session; time.Since(p.slotsAt) >= slotsInterval {
+		s.ahead.Add("EXECUTE freshet_slots;EXECUTE freshet_stuck", func(rows [][]string) error {
+			s.slots = &reply{rows: rows}
+			return nil
+		})
+	}
+}
+
+// addSlots sets a sample's Overheld and Restart if the probe has looked at the slots, and ends the fills that it found.
+func (p *Prober) addSlots(ctx context.Context, sample *origin.Sample) (err error) {
+	r := p.session.slots
+	if r == nil {
 		return nil
 	}
-	p.slotsAt = time.Now()
-	r, err := p.session.exchange(ctx, []string{"EXECUTE freshet_slots;EXECUTE freshet_stuck"})
-	if err != nil {
-		return err
-	}
+	p.session.slots, p.slotsAt = nil, time.Now()
 	var stuck bool
 	for _, row := range r.rows {
 		if len(row) == 1 {
@@ -50,7 +57,7 @@ func (p *Prober) lookAtSlots(ctx context.Context, sample *origin.Sample) error {
 			continue
 		}
 		sample.Overheld = sample.Overheld || row[2] == "t"
-		// A slot that has moved on since the positions were read is of no use yet.
+		// A slot that is past the sample's positions is of no use yet.
 		if restart := (origin.Restart{From: wal.LSN(r.number(row[0])), After: wal.LSN(r.number(row[1]))}); restart.After <= sample.Replayed {
 			sample.Restart = restart
 		}

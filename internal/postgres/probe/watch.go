@@ -7,7 +7,6 @@ import (
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
-	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/catalog"
 )
 
@@ -55,7 +54,9 @@ func (w *watch) aim(ctx context.Context, s *connection) (err error) {
 	if w.paused || w.prepared != "" && w.watched == w.fingerprint {
 		return nil
 	}
-	s.task.Leave()
+	if err := s.leaveLoop(ctx); err != nil {
+		return err
+	}
 	if w.reader == nil {
 		w.reader = s.query.NewReader()
 	}
@@ -75,8 +76,8 @@ func (w *watch) aim(ctx context.Context, s *connection) (err error) {
 		undo = catalog.DeallocateSign + ";"
 	}
 	*w = watch{reader: w.reader, prepared: sql, watched: last.Catalog.Fingerprint}
-	_, err = postgres.Query(ctx, s.conn, undo+sql)
-	return err
+	s.ahead.Add(undo+sql, nil)
+	return nil
 }
 
 // load returns the catalog that a probe has seen, or a later one.

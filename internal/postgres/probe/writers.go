@@ -1,14 +1,10 @@
 package probe
 
 import (
-	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"strconv"
 	"time"
-
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
@@ -73,37 +69,45 @@ func (w *writers) follow(catalog *origin.Catalog) {
 	w.list()
 }
 
-// look finds out which old writers have ended. A position that is read afterwards is past their
-// commits. Only a primary shows who writes to a table, so a replica waits for all transactions.
-func (w *writers) look(ctx context.Context, member *connection) (err error) {
+// look has the next exchange find out which old writers have ended. The positions that it reads afterwards are past
+// their commits. Only a primary shows who writes to a table, so a replica waits for all transactions.
+func (w *writers) look(member *connection) {
 	open := func(name string) bool { return !w.tables[name].ended }
 	if !slices.ContainsFunc(w.straddled, open) || time.Since(w.lookedAt) < lookInterval {
-		return nil
+		return
 	}
 	member.task.Leave()
-	var oldest uint64
-	var locks [][]string
+	sql, take := oldestXIDSQL, w.takeOldest
 	if member.primary {
-		locks, err = postgres.Query(ctx, member.conn, writersSQL)
-	} else {
-		oldest, err = queryNumber(ctx, member.conn, oldestXIDSQL)
+		sql, take = writersSQL, w.takeLocks
 	}
+	member.ahead.Add(sql, func(rows [][]string) error {
+		err := take(rows)
+		w.lookedAt = time.Now()
+		w.list()
+		return err
+	})
+}
+
+func (w *writers) takeOldest(rows [][]string) error {
+	oldest, err := soleNumber(rows)
 	if err != nil {
-		return fmt.Errorf("list the open writers: %w", err)
+		return err
 	}
+	for _, name := range w.straddled {
+		w.tables[name].ended = oldest >= w.tables[name].nextXID
+	}
+	return nil
+}
+
+func (w *writers) takeLocks(locks [][]string) error {
 	holders := map[string][]string{}
 	for _, lock := range locks {
 		holders[lock[0]] = append(holders[lock[0]], lock[1])
 	}
 	for _, name := range w.straddled {
-		if t := w.tables[name]; member.primary {
-			t.narrow(holders)
-		} else {
-			t.ended = oldest >= t.nextXID
-		}
+		w.tables[name].narrow(holders)
 	}
-	w.lookedAt = time.Now()
-	w.list()
 	return nil
 }
 
@@ -127,14 +131,6 @@ func (w *writers) list() {
 			w.straddled = append(w.straddled, name)
 		}
 	}
-}
-
-func queryNumber(ctx context.Context, conn *pgconn.PgConn, sql string) (uint64, error) {
-	rows, err := postgres.Query(ctx, conn, sql)
-	if len(rows) != 1 {
-		return 0, cmp.Or(err, errShape)
-	}
-	return strconv.ParseUint(rows[0][0], 10, 64)
 }
 
 func soleNumber(rows [][]string) (uint64, error) {
