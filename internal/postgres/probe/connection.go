@@ -53,7 +53,7 @@ const startedSQL = `SELECT ((extract(epoch FROM pg_postmaster_start_time()) +
   current_setting('server_version_num'), ` + catalog.Currencies + `, pg_size_bytes(current_setting('wal_segment_size')), current_setting('wal_block_size'),
   pg_last_wal_replay_lsn() IS NULL AND pg_stat_get_bgwriter_stat_reset_time() - pg_postmaster_start_time() BETWEEN '0' AND '1 min'
     AND pg_stat_get_bgwriter_stat_reset_time() = ALL (ARRAY[(pg_stat_get_archiver()).stats_reset, (pg_stat_get_wal()).stats_reset]),
-  ` + commitSourceSQL + `, coalesce((SELECT datfrozenxid FROM pg_database WHERE datname = 'template0'), '0')
+  ` + commitSourceSQL + `, coalesce((SELECT datfrozenxid FROM pg_database WHERE datname = 'template0'), '0'), pg_is_in_recovery()
 FROM pg_control_checkpoint()`
 
 // restSQL asks a replica whether its replay waits between two records. If so, a replay LSN that is read afterwards covers all that it showed before.
@@ -90,7 +90,7 @@ type connection struct {
 	admission admission
 	interlock interlock
 	promotion origin.Promotion
-	// primary is the role at the last probe. Only a primary is asked for its snapshot.
+	// primary says that the server has been seen as one, which it then stays. Only a primary is asked for its snapshot.
 	primary bool
 	// archived says that at the last probe it was a replica that may have been replaying from an archive.
 	archived bool
@@ -146,8 +146,8 @@ func connect(ctx context.Context, target postgres.Target, silence time.Duration)
 	}
 	rows, err := postgres.Query(ctx, conn, startedSQL)
 	r := reply{rows: rows}
-	run := r.row(10)
-	s := &connection{segment: wal.LSN(r.number(run[5])), page: wal.LSN(r.number(run[6])), conn: conn, task: target.Caller(), query: catalog.Probe(target.Spec), primary: true, currencies: run[4],
+	run := r.row(11)
+	s := &connection{segment: wal.LSN(r.number(run[5])), page: wal.LSN(r.number(run[6])), conn: conn, task: target.Caller(), query: catalog.Probe(target.Spec), primary: run[10] == "f", currencies: run[4],
 		started: origin.ServerTime(r.number(run[0])), booted: origin.ServerTime(r.number(run[1])), resumed: wal.LSN(r.number(run[2])), logReset: run[7] == "t"}
 	s.id, s.prepareSlots = origin.ConnectionID(rand.Uint64()), prepareSlotsSQL(target)
 	s.commitSource, s.firstXID = commitSource(run[8]), origin.XID(r.number(run[9]))

@@ -74,6 +74,9 @@ func (s *connection) glance(ctx context.Context, question origin.Question, due b
 	s.pulse.take(r)
 	sample, before := last.sample, r.movedPositions(last.before)
 	s.synchrony.saw(before) // The next query must not beat on evidence that this one has outdated.
+	if s.notePromotion(before) {
+		return false, r.err
+	}
 	if s.primary {
 		r.snapshot(&sample)
 	}

@@ -40,10 +40,8 @@ func (s *connection) readAll(ctx context.Context, question origin.Question) (ori
 	s.pulse.first = cmp.Or(s.pulse.first, before.loaded)
 	s.synchrony.proved = s.synchrony.proved || inForce || (vouched && before.loaded == s.pulse.first)
 	sample := origin.Sample{Primary: before.primary, Started: s.started, Booted: s.booted, Database: s.database, Segment: s.segment}
-	if s.primary && before.primary {
+	if s.primary {
 		r.snapshot(&sample)
-	} else if s.primary {
-		r.row(2)
 	}
 	noDDL := s.looksForDDL(question) && r.row(1)[0] == "f"
 	if withStandbys {
@@ -71,6 +69,7 @@ func (s *connection) readAll(ctx context.Context, question origin.Question) (ori
 			s.standbys.steady = false // What is read with them may have changed just after they were.
 		}
 		if !holds && r.err == nil {
+			s.notePromotion(before)
 			return s.readAll(ctx, question) // this time with the fingerprint
 		}
 		s.interlock.take(s, r, before.primary)
@@ -89,17 +88,14 @@ func (s *connection) readAll(ctx context.Context, question origin.Question) (ori
 		return origin.Sample{}, marks{}, postgres.ErrRenamed
 	}
 
+	if s.notePromotion(after) {
+		return s.readAll(ctx, question) // this time with a snapshot
+	}
 	s.place(&sample, before, after, rests)
 	// IDENTIFY_SYSTEM counts only the log of the timeline that it names. If it gives less than
 	// was held before, what was held belongs to another timeline.
 	if identified, err := wal.ParseLSN(identity[2]); err != nil || identified < sample.Held || after.primary != before.primary {
 		return origin.Sample{}, marks{}, origin.ErrChanging
-	}
-	if wasPrimary := s.primary; wasPrimary != sample.Primary {
-		s.primary = sample.Primary
-		if s.primary {
-			return s.readAll(ctx, question) // this time with a snapshot
-		}
 	}
 	if s.history.System != system || s.history.Timeline != timeline {
 		s.task.Leave()
@@ -129,6 +125,17 @@ func (s *connection) readAll(ctx context.Context, question origin.Question) (ori
 		s.basis = &basis{sample: sample, marks: seen, before: before}
 	}
 	return sample, seen, nil
+}
+
+// notePromotion reports whether some positions are the first to show the member as a primary. The next reading then asks
+// all that a primary is asked, and takes a fingerprint.
+func (s *connection) notePromotion(p positions) bool {
+	promoted := p.primary && !s.primary
+	if promoted {
+		s.primary = true
+		s.watch.expire()
+	}
+	return promoted
 }
 
 // addReplication gives a sample the member's standbys and receiver, and how its commits wait.
