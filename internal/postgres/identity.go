@@ -44,22 +44,24 @@ func (id Identity) check(ctx context.Context, conn *pgconn.PgConn) error {
 // maxNameBytes is where a server cuts the name that a login asks for.
 const maxNameBytes = 63
 
-// Database returns the oid of a connection's database, and its name as that connection prints it.
-// It returns ErrRenamed unless that is still the name in the member's URL.
-func (t Target) Database(ctx context.Context, conn *pgconn.PgConn) (wal.Database, string, error) {
+// AskDatabase has a batch read the oid of the connection's database, and its name as that connection prints it.
+// The batch fails with ErrRenamed unless that is still the name in the member's URL.
+func (t Target) AskDatabase(batch *Batch, database *wal.Database, name *string) error {
 	cfg, err := t.ParseURL(t.Config().URL)
 	if err != nil {
-		return 0, "", err
+		return err
 	}
 	// A login's name is compared byte for byte, in no encoding.
 	asked := cmp.Or(cfg.Database, cfg.User)
-	rows, err := Query(ctx, conn, fmt.Sprintf("SELECT %s, name FROM current_database() name WHERE encode(convert_to(name, getdatabaseencoding()), 'hex') = '%s'",
-		sqltext.Database, hex.EncodeToString([]byte(asked[:min(len(asked), maxNameBytes)]))))
-	if err != nil {
-		return 0, "", err
-	} else if len(rows) == 0 {
-		return 0, "", fmt.Errorf("%w, or url leads to a proxy that gives it another name", ErrRenamed)
-	}
-	oid, err := strconv.ParseUint(rows[0][0], 10, 32)
-	return wal.Database(oid), rows[0][1], err
+	sql := fmt.Sprintf("SELECT %s, name FROM current_database() name WHERE encode(convert_to(name, getdatabaseencoding()), 'hex') = '%s'",
+		sqltext.Database, hex.EncodeToString([]byte(asked[:min(len(asked), maxNameBytes)])))
+	batch.Add(sql, func(rows [][]string) error {
+		if len(rows) == 0 {
+			return fmt.Errorf("%w, or url leads to a proxy that gives it another name", ErrRenamed)
+		}
+		oid, err := strconv.ParseUint(rows[0][0], 10, 32)
+		*database, *name = wal.Database(oid), rows[0][1]
+		return err
+	})
+	return nil
 }

@@ -45,6 +45,8 @@ SET max_parallel_workers_per_gather = 0;
 type Query struct {
 	// Prepare is run once on a connection, whose planner settings it changes.
 	Prepare string
+	// Check fails, for NotSetUp, if Execute would for want of the set-up or of a right. It plans and reads far less.
+	Check string
 	// Execute is one statement that returns one row, for Parse.
 	Execute string
 
@@ -61,6 +63,7 @@ func Probe(spec config.Spec) Query {
 	roots := factsQuery(spec, shardFact(spec), "WHERE false") + "SELECT coalesce(bit_xor(hash), 0) FROM facts"
 	return Query{
 		Prepare:       plannerSettings + "PREPARE freshet_roots AS\n" + roots + ";PREPARE freshet_fingerprint AS\n" + fingerprint + " FROM facts",
+		Check:         "SELECT NULL::text, NULL::bigint, NULL::json, NULL::bigint " + shardFact(spec),
 		Execute:       "EXECUTE freshet_fingerprint",
 		spec:          spec,
 		configuration: hashConfiguration(spec),

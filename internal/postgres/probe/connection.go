@@ -144,17 +144,12 @@ func connect(ctx context.Context, target postgres.Target, silence time.Duration)
 	if err != nil {
 		return nil, err
 	}
-	rows, err := postgres.Query(ctx, conn, startedSQL)
-	r := reply{rows: rows}
-	run := r.row(11)
-	s := &connection{segment: wal.LSN(r.number(run[5])), page: wal.LSN(r.number(run[6])), conn: conn, task: target.Caller(), query: catalog.Probe(target.Spec), primary: run[10] == "f", currencies: run[4],
-		started: origin.ServerTime(r.number(run[0])), booted: origin.ServerTime(r.number(run[1])), resumed: wal.LSN(r.number(run[2])), logReset: run[7] == "t"}
-	s.id, s.prepareSlots = origin.ConnectionID(rand.Uint64()), prepareSlotsSQL(target)
-	s.commitSource, s.firstXID = commitSource(run[8]), origin.XID(r.number(run[9]))
-	s.limitSQL = "SET idle_session_timeout = " + lifetime
-	release := postgres.Release(r.number(run[3]))
-	if err = cmp.Or(err, r.err, release.Check()); err == nil {
-		s.database, s.name, err = target.Database(ctx, conn)
+	s := &connection{conn: conn, id: origin.ConnectionID(rand.Uint64()), task: target.Caller(), query: catalog.Probe(target.Spec)}
+	s.limitSQL, s.prepareSlots = "SET idle_session_timeout = "+lifetime, prepareSlotsSQL(target)
+	var batch postgres.Batch
+	batch.Add(startedSQL, s.takeRun)
+	if err = target.AskDatabase(&batch, &s.database, &s.name); err == nil {
+		err = batch.Run(ctx, conn)
 	}
 	if err != nil {
 		postgres.Close(conn)
@@ -163,18 +158,33 @@ func connect(ctx context.Context, target postgres.Target, silence time.Duration)
 	return s, nil
 }
 
+// takeRun reads the row of startedSQL.
+func (s *connection) takeRun(rows [][]string) error {
+	r := reply{rows: rows}
+	run := r.row(11)
+	s.started, s.booted, s.resumed = origin.ServerTime(r.number(run[0])), origin.ServerTime(r.number(run[1])), wal.LSN(r.number(run[2]))
+	release := postgres.Release(r.number(run[3]))
+	s.currencies, s.segment, s.page, s.logReset = run[4], wal.LSN(r.number(run[5])), wal.LSN(r.number(run[6])), run[7] == "t"
+	s.commitSource, s.firstXID, s.primary = commitSource(run[8]), origin.XID(r.number(run[9])), run[10] == "f"
+	return cmp.Or(r.err, release.Check())
+}
+
 // prepare readies the statements. It is not an error that the catalog's finds no set-up.
 func (s *connection) prepare(ctx context.Context) error {
 	if err := s.leaveLoop(ctx); err != nil {
 		return err
 	}
-	if _, err := postgres.Query(ctx, s.conn, prepareSQL+";"+s.prepareSlots); err != nil {
-		return err
-	}
-	_, err := postgres.Query(ctx, s.conn, s.query.Prepare+";"+catalog.ExecuteRoots)
+	var batch postgres.Batch
+	var ownPrepared bool
+	batch.Add(prepareSQL+";"+s.prepareSlots, func([][]string) error {
+		ownPrepared = true
+		return nil
+	})
+	batch.Add(s.query.Prepare+";"+s.query.Check, nil) // It comes last, so that the session outlasts its failure.
+	err := batch.Run(ctx, s.conn)
 	s.watch, s.interlock, s.confirmationsPrepared = watch{}, interlock{}, false
 	s.setUp, s.retryAt = err == nil, time.Now().Add(setUpRetry)
-	if catalog.NotSetUp(err) {
+	if ownPrepared && catalog.NotSetUp(err) {
 		return nil
 	}
 	return err
