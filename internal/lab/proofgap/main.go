@@ -36,16 +36,19 @@ import (
 const settling = 4 * time.Second
 
 type options struct {
-	runs, writers, cpu int
-	roundTrip          time.Duration
-	dir                string
+	runs, writers int
+	// The members have so many processors, from firstCPU on.
+	cpus, firstCPU int
+	roundTrip      time.Duration
+	dir            string
 }
 
 func main() {
 	var o options
 	flag.IntVar(&o.runs, "runs", 3, "runs of each program")
 	flag.IntVar(&o.writers, "writers", 120, "connections that each write five rows a second")
-	flag.IntVar(&o.cpu, "cpu", 0, "the members' processor, or -1 for all")
+	flag.IntVar(&o.cpus, "cpus", 1, "processors that the members share")
+	flag.IntVar(&o.firstCPU, "first-cpu", 0, "the first of them")
 	flag.DurationVar(&o.roundTrip, "round-trip", 15*time.Millisecond, "added between nodes and members")
 	flag.StringVar(&o.dir, "dir", "", "keeps each run's logs")
 	flag.Parse()
@@ -136,13 +139,12 @@ func (o options) measure(ctx context.Context, program, dir string) (t timings, e
 	return t, ctx.Err()
 }
 
-// confine moves the members' processes, and so those that they start later, to one processor.
+// confine moves the members' processes, and so those that they start later, to their processors.
 func (o options) confine(members []sandbox.MemberInfo) error {
-	if o.cpu < 0 {
-		return nil
-	}
 	var mask unix.CPUSet
-	mask.Set(o.cpu)
+	for i := range o.cpus {
+		mask.Set(o.firstCPU + i)
+	}
 	for _, member := range members {
 		if err := unix.SchedSetaffinity(member.PID, &mask); err != nil {
 			return fmt.Errorf("confine member %s: %w", member.Name, err)
