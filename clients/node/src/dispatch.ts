@@ -9,6 +9,12 @@ import type { ColumnType } from "./rows.js";
 import { type Answer, type Get, Mode, slotFor, Status } from "./wire.js";
 
 const SWEEP_MS = 2;
+/**
+ * A node is given over 3 ms to reply, so a get that is at most FRESH_MS old needs no sweep for this long.
+ * Sweeps every 2 ms would make a lone caller's reads about 5% dearer.
+ */
+const CALM_SWEEP_MS = 4;
+const FRESH_MS = 1;
 const MAX_WAITING = 1 << 17;
 /** A read that a node has held for this long beyond its patience is worth asking of another. */
 const HELD_MS = 2;
@@ -90,7 +96,7 @@ export class Dispatcher {
     if (this.waiting >= MAX_WAITING) return request.failed(new FreshetError("overloaded", `${MAX_WAITING} reads are waiting`, request.key));
     this.waiting++;
     if (this.budget < MAX_BUDGET) this.budget++;
-    this.sweeping ??= this.sweepIn(2 * SWEEP_MS);
+    this.sweeping ??= this.sweepIn(CALM_SWEEP_MS);
     this.place(new Call(request), now);
   }
 
@@ -181,13 +187,16 @@ export class Dispatcher {
       if (polledAfter >= call.request.deadline) this.expire(call, false);
       else if (!call.ended) this.place(call, now);
     }
+    let calm = this.parked.length === 0;
     for (const { link } of this.cluster.nodes) {
       for (const attempt of link.attempts.values()) {
-        if (!attempt.call.ended && !attempt.abandoned) this.review(link, attempt, polledAfter, now);
+        if (attempt.call.ended || attempt.abandoned) continue;
+        calm &&= now - attempt.sentAt <= FRESH_MS;
+        this.review(link, attempt, polledAfter, now);
       }
     }
     // If sweeps took much of the time, a backlog would sustain itself.
-    const delay = Math.max(SWEEP_MS, Math.round(5 * (performance.now() - now)));
+    const delay = Math.max(calm ? CALM_SWEEP_MS : SWEEP_MS, Math.round(5 * (performance.now() - now)));
     this.sweeping = this.waiting > 0 ? this.sweepIn(delay) : undefined;
   };
 

@@ -83,6 +83,8 @@ export class Link<Call extends Get> {
   private owed = 0;
   /** Since when it has owed a reply and sent nothing. */
   private quietSince = Infinity;
+  /** The last write left only one get waiting. The next is unlikely to have company, so it is written at once. */
+  private hasLoneCaller = false;
   private usualMs = 0;
   private pingedAt: number | undefined;
   /** The node's clock when it got the requests whose replies come next, and its wall clock if that has yet to be compared. */
@@ -112,10 +114,13 @@ export class Link<Call extends Get> {
   send(call: Call, now: number, deadline: number): void {
     // The node gives up a little sooner than we do, so that its reason arrives in time.
     const left = Math.max(deadline - now, 0);
-    this.expectReply();
+    const atOnce = this.hasLoneCaller && this.owed === 0 && this.outbox.empty && call.lot === 0;
+    if (atOnce) this.owed++;
+    else this.expectReply();
     this.lastId = (this.lastId + 1) & 0x3fffffff;
     this.outbox.get(this.lastId, call, Math.min(Math.floor(left - Math.min(left / 8, 20)), MAX_WAIT_MS));
     this.attempts.set(this.lastId, { call, sentAt: now, heldSince: undefined, abandoned: false });
+    if (atOnce) this.flush();
   }
 
   /** Makes the node owe a reply, so that its silence would show. */
@@ -159,7 +164,7 @@ export class Link<Call extends Get> {
     this.owed++;
   }
 
-  /** An idle link writes once the running callback and its promises are done, which spares a lone read a turn of the event loop. */
+  /** An idle link writes once the running callback and its promises are done, which spares a turn of the event loop. */
   private flushSoon(): void {
     if (!this.outbox.empty) return;
     if (this.owed > 0) setImmediate(this.flush);
@@ -169,6 +174,7 @@ export class Link<Call extends Get> {
   private readonly flush = () => {
     if (!this.open) return;
     this.socket.write(this.outbox.take());
+    this.hasLoneCaller = this.attempts.size === 1;
     if (this.quietSince === Infinity && this.owed > 0) this.quietSince = performance.now();
   };
 

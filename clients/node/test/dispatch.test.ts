@@ -35,7 +35,7 @@ test("only a background cache marks its reads", async (t) => {
 test("new reads avoid a frozen node", async (t) => {
   const { near, far, cache } = await pair(t);
   near.frozen = true;
-  await cache.get("t:1");
+  await cache.getMany(["t:1", "t:2"]);
   far.asked.length = 0;
   const writes = t.mock.method(net.Socket.prototype, "write");
   await Promise.all(Array.from({ length: 100 }, (_, id) => cache.get(`t:${id}`)));
@@ -45,6 +45,25 @@ test("new reads avoid a frozen node", async (t) => {
   assert.deepEqual(asked, [far.addr], "they share one write, too");
   assert.equal(far.asked.length, 100);
   assert.deepEqual([...near.sockets].map(({ destroyed }) => destroyed), [false], "that must not wait for a hang-up");
+});
+
+test("after a lone read, a crowd takes at most one more write, and the next crowd or a multi-get none", async (t) => {
+  const node = await new FakeNode("near").start(t);
+  const cache = await connect({ addrs: [node.addr], timeoutMs: PATIENCE_MS });
+  t.after(() => cache.close());
+  const keys = Array.from({ length: 100 }, (_, id) => `crowd:${id}`);
+  const writes = t.mock.method(net.Socket.prototype, "write");
+  const writesFor = async (read: () => Promise<unknown>) => {
+    writes.mock.resetCalls();
+    await read();
+    return writes.mock.calls.filter((call) => String(call.arguments[0]).includes("crowd:")).length;
+  };
+  const crowd = () => Promise.all(keys.map((key) => cache.get(key)));
+  await cache.get("t:1");
+  assert.equal(await writesFor(() => cache.getMany(keys)), 1);
+  await cache.get("t:1");
+  assert.ok((await writesFor(crowd)) <= 2);
+  assert.equal(await writesFor(crowd), 1);
 });
 
 test("a slow node gets only pings, until it is prompt again", async (t) => {
