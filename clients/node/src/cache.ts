@@ -5,7 +5,7 @@ import { FreshetError } from "./errors.js";
 import { fetchInSession, type Middleware, middleware } from "./http.js";
 import { splitAddress } from "./link.js";
 import { wrap } from "./pg.js";
-import { checkKey, read, shorten, type Terms } from "./reads.js";
+import { checkIsArray, checkKey, read, shorten, type Terms } from "./reads.js";
 import type { Row } from "./rows.js";
 import { current, type Session, sessionOf } from "./session.js";
 import { readSnapshot } from "./snapshot.js";
@@ -68,6 +68,7 @@ export class Cache {
 
   /** Returns a row or null for each key, in order, or fails if any key does. It may show half a transaction. */
   async getMany<T = Row>(keys: readonly string[], options?: ReadOptions): Promise<(T | null)[]> {
+    checkIsArray(keys);
     const terms = this.terms(options, keys.length > 1 ? 1 + Math.floor(Math.random() * 0xffff) : 0);
     if (terms instanceof FreshetError) throw terms;
     const reads = keys.map((key) => read(this.dispatcher, key, terms) as Promise<T | null>);

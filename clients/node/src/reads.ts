@@ -22,6 +22,10 @@ export function checkKey(key: string): void {
   if (key.length > MAX_KEY_BYTES) throw new FreshetError("invalid", `a key may have at most ${MAX_KEY_BYTES} bytes`, key);
 }
 
+export function checkIsArray(keys: unknown): void {
+  if (!Array.isArray(keys)) throw new FreshetError("invalid", 'give an array of keys, such as ["trips:42"]');
+}
+
 export function read(dispatcher: Dispatcher, key: string, terms: Terms): Promise<unknown> {
   return new Promise((resolve, reject) => {
     checkKey(key);

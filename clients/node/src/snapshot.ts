@@ -1,6 +1,6 @@
 import type { Dispatcher } from "./dispatch.js";
 import { FreshetError } from "./errors.js";
-import { checkKey, submit, type Terms } from "./reads.js";
+import { checkIsArray, checkKey, submit, type Terms } from "./reads.js";
 import { SEPARATOR } from "./wire.js";
 
 /** With the longest token, this much fits in one frame. */
@@ -8,8 +8,7 @@ const MAX_KEYS_BYTES = 32_000;
 
 /** Asks one node for all the keys in one get. That node reads until the rows agree. */
 export async function readSnapshot(dispatcher: Dispatcher, keys: readonly string[], terms: Terms): Promise<unknown> {
-  const given: unknown = keys;
-  if (!Array.isArray(given)) throw new FreshetError("invalid", "a snapshot takes an array of keys");
+  checkIsArray(keys);
   if (keys.length === 0) return [];
   for (const key of keys) {
     checkKey(key);

@@ -58,6 +58,7 @@ test("a wrong key is an error that says why, also in a session", async () => {
   await assert.rejects(cache.session(() => cache.getMany(["trips:1", "tirps:1"]), "f1.0.1.1.1"), { code: "invalid", key: "tirps:1" });
   await assert.rejects(cache.shardOf("trips:x"), { code: "invalid" });
   await assert.rejects(cache.get(42 as unknown as string), { code: "invalid" });
+  await assert.rejects(cache.getMany("trips:1" as unknown as string[]), { code: "invalid", message: /array of keys/ });
 });
 
 test("a session of many writes stays short, and its multi-get has them all", async () => {
