@@ -435,6 +435,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [N411](N411.md): With no node, `rollout`'s `ErrWriteLost` never ended
 - [N503](N503.md): A cached page gave each visitor a stranger's `LOST`
 - [N505](N505.md): Behind a proxy's own error page, `LOST` never ended (open if it replaces 409 too)
+- [node-cancelled-token](node-cancelled-token.md): The Node.js package used a token whose wait had been cancelled
 - [nodeless-crash](nodeless-crash.md): With no node, a crash gave readers `ErrWriteLost`
 - [old-token](old-token.md): A token that is older than the notes gets `LOST` (open)
 - [old-unanimity](old-unanimity.md): A recorded token got `LOST` from a twin that nothing had named
@@ -513,6 +514,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [N605](N605.md): At 64 shards, the token's header outgrew nginx (open for one request that touches most of them)
 - [N703](N703.md): `Options.CookieDomain` ended sessions at a service's other domains
 - [N705](N705.md): A refused transaction leaves phpredis's connection in it for good (a defect of phpredis)
+- [node-late-ticket](node-late-ticket.md): The Node.js package reported a commit as failed, when only its ticket had timed out
 - [numeric-rounded](numeric-rounded.md): Decode rounded a numeric integer into a float
 - [TB2](TB2.md): The token of a write was lost with its redirect
 - [TB4](TB4.md): With redis-py, `get_many` of one key failed

@@ -141,6 +141,8 @@ class Connection {
   private held: (() => void)[] | undefined;
   /** The statement whose ticket will do, if it commits with no warning that its wait for a replica was cancelled. */
   private ticketed: Statement | undefined;
+  /** That warning has come since our last query began. A failover could then discard a token's record, and report its write lost. */
+  private waitWasCancelled = false;
   /** Ends the wait for a token, if there is one. */
   private giveUp: ((reason: Error) => void) | undefined;
 
@@ -159,7 +161,7 @@ class Connection {
     // All that the server's messages lead to would otherwise belong to the session that happened to open the connection.
     client.connection.emit = (event: string | symbol, ...args: unknown[]) => current.run(undefined, receive, event, ...args);
     client.connection.on("notice", ({ file }: { file?: string }) => {
-      if (file === "syncrep.c") this.ticketed = undefined;
+      if (file === "syncrep.c") [this.ticketed, this.waitWasCancelled] = [undefined, true];
     });
     client.connection.prependListener("readyForQuery", ({ status }: { status: string }) => {
       this.inTransaction = status !== "I";
@@ -189,10 +191,13 @@ class Connection {
   /** Every statement but a Submittable goes to the driver here. */
   private run(config: Config, values: unknown, done: Callback): void {
     const statement: Statement = { config, session: current.getStore(), ended: false };
-    let undone: Error | undefined;
+    let ticketError: Error | undefined;
     const ended: Callback = (failure, result) => {
+      const results = [result ?? []].flat();
+      // The COMMIT of a spoiled transaction rolls back with no error. But one whose ticket only outlasted the driver's timeout commits.
+      const undone = results[0]?.command === "COMMIT" ? undefined : ticketError;
       const error = failure ?? undone;
-      const writers = this.end(statement, error ? undefined : [result ?? []].flat());
+      const writers = this.end(statement, error ? undefined : results);
       const deliver = () => (undone ? done(error) : done(failure, result));
       if (!writers) deliver();
       else if (error || writers.length === 0) this.finish(statement, writers, undefined, deliver);
@@ -205,7 +210,7 @@ class Connection {
     this.running++;
     if (!wantsTicket) return;
     this.takeTicket((outcome) => {
-      if (outcome instanceof Error) undone = outcome; // The COMMIT will roll back, and would not say so.
+      if (outcome instanceof Error) ticketError = outcome;
       else if (outcome) [statement.ticket, this.ticketed, this.commitsWithNoTicket] = [outcome, statement, 0];
       const held = this.held ?? [];
       this.held = undefined;
@@ -226,7 +231,7 @@ class Connection {
     return misses < PATIENCE || misses % PATIENCE === 0;
   }
 
-  /** Calls back with a ticket, or with none. An error says that the attempt has spoiled the transaction, as when the connection is lost. */
+  /** Calls back with a ticket, or with none. An error says that the attempt may have spoiled the transaction, as when the connection is lost. */
   private takeTicket(done: (outcome: string | undefined | Error) => void): void {
     this.sendOwn(TICKET, (error, ticket) => {
       if (!error || ("code" in error && error.code === IN_FAILED_TRANSACTION)) done(ticket);
@@ -321,9 +326,10 @@ class Connection {
   /** Runs a query of our own after a commit, which has one value. */
   private ask(text: string, done: (outcome: string | Error) => void): void {
     if (this.inTransaction || this.running > 0) return done(new Error("the connection has gone on to other statements"));
-    this.asking = true;
+    [this.asking, this.waitWasCancelled] = [true, false];
     this.sendOwn(text, (error, value) => {
       this.asking = false;
+      if (this.waitWasCancelled) return done(new Error("the wait for a replica was cancelled"));
       done(error ?? value ?? new Error(`${text} gave no value`));
     });
   }

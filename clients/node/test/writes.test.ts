@@ -103,25 +103,74 @@ const withTickets: Record<string, (id: number) => Promise<unknown>> = {
 };
 for (const [name, write] of Object.entries(withTickets)) test(`a session has a ticket after ${name}`, () => seesItsWrite(TICKET, write));
 
+/** Runs a statement while the replicas are held back, and cancels the wait for them. */
+async function withWaitCancelled(client: pg.PoolClient, sql: string): Promise<pg.QueryResult> {
+  const senders = (await plain.query<{ pid: number }>("SELECT pid FROM pg_stat_replication WHERE sync_state <> 'async'")).rows;
+  const { processID } = client as unknown as { processID: number };
+  const cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND pid = $1";
+  for (const { pid } of senders) process.kill(pid, "SIGSTOP");
+  try {
+    const result = client.query(sql);
+    await eventually("the commit waits", async () => (await plain.query(cancel, [processID])).rowCount === 1);
+    return await result;
+  } finally {
+    for (const { pid } of senders) process.kill(pid, "SIGCONT");
+  }
+}
+
 test("a commit whose wait for a replica is cancelled gets no ticket", async () => {
   const reasons: Error[] = [];
   const hasty = await box.connect({ timeoutMs: 100, onNoToken: (reason) => reasons.push(reason) });
   const client = await hasty.wrap(box.pool()).connect();
-  const senders = (await plain.query<{ pid: number }>("SELECT pid FROM pg_stat_replication WHERE sync_state <> 'async'")).rows;
   await hasty.session(async (session) => {
     for (const sql of ["BEGIN", "SET LOCAL client_min_messages = error", "INSERT INTO uncached DEFAULT VALUES", "SELECT freshet.prepare_watch()"]) await client.query(sql);
-    for (const { pid } of senders) process.kill(pid, "SIGSTOP");
-    try {
-      const committed = client.query("COMMIT");
-      await eventually("the commit waits", async () => (await plain.query("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")).rowCount === 1);
-      assert.equal((await committed).command, "COMMIT");
-    } finally {
-      for (const { pid } of senders) process.kill(pid, "SIGCONT");
-    }
+    assert.equal((await withWaitCancelled(client, "COMMIT")).command, "COMMIT");
     assert.match(session.token, STRICT);
   });
   client.release();
   await eventually("the application is told", () => reasons.length === 1);
+});
+
+test("a token whose own wait for a replica is cancelled is not used", async () => {
+  // On PostgreSQL 16, freshet.token waits for its record only in the commit, as this stand-in does on any release.
+  const url = Object.assign(new URL(box.dsn()), { pathname: "/sixteen" });
+  await plain.query("CREATE DATABASE sixteen");
+  const reasons: Error[] = [];
+  const client = await (await box.connect({ onNoToken: (reason) => reasons.push(reason) })).wrap(box.pool({ connectionString: url.href })).connect();
+  try {
+    await client.query(`CREATE SCHEMA freshet; CREATE TABLE records (token text);
+      CREATE FUNCTION freshet.token() RETURNS text LANGUAGE sql AS $$ INSERT INTO records VALUES ('f1.0.1.1.1') RETURNING token $$`);
+    await cache.session(async (session) => {
+      assert.equal((await withWaitCancelled(client, "DELETE FROM records WHERE false")).command, "DELETE");
+      assert.match(session.token, STRICT);
+    });
+    await eventually("the application is told", () => reasons.length === 1);
+    await cache.session(async (session) => {
+      await client.query("DELETE FROM records");
+      assert.equal(session.token, "f1.0.1.1.1");
+    });
+  } finally {
+    client.release();
+  }
+});
+
+test("a commit is reported as one, though the driver's query_timeout gave up on its ticket", async () => {
+  const client = new pg.Client(box.dsn());
+  await client.connect();
+  box.defer(() => client.end());
+  // The server's replies are held back from the ticket until the COMMIT, and only the queries of that time have a timeout.
+  const { stream } = client.connection;
+  const send = client.query.bind(client) as (config: object, ...rest: unknown[]) => unknown;
+  const query = (config: { text: string }, ...rest: unknown[]) => {
+    const isForTicket = config.text.includes("freshet_commit");
+    stream[isForTicket ? "pause" : "resume"]();
+    return send(isForTicket ? { ...config, query_timeout: 1 } : config, ...rest);
+  };
+  cache.wrap(Object.assign(client, { query }));
+  await seesItsWrite(TOKEN, async (id) => {
+    for (const sql of ["BEGIN", update(id)]) await client.query(sql);
+    assert.equal((await client.query("COMMIT")).command, "COMMIT");
+  });
 });
 
 const withoutTokens: Record<string, (id: number) => Promise<unknown>> = {
