@@ -16,6 +16,8 @@ type unverified struct {
 	// ofCurrent stands for all parts of the current run, and ofEarlier for those of other runs past recorded.
 	ofCurrent, ofEarlier bool
 	recorded             wal.LSN
+	// runs are those that the node knew when it asked.
+	runs []origin.ServerTime
 }
 
 func (g *Lineage) awaitsLookback(part *token.Part) bool {
@@ -31,6 +33,9 @@ func (g *Lineage) DoubtCurrent() { g.unverified = unverified{ofCurrent: true} }
 // DoubtEarlier holds the parts of earlier runs that the notes do not vouch for. The last that the node knew booted at a time, and began at a position.
 func (g *Lineage) DoubtEarlier(booted origin.ServerTime, began wal.LSN) {
 	g.unverified = unverified{ofEarlier: true}
+	for _, r := range g.runs {
+		g.unverified.runs = append(g.unverified.runs, r.Booted)
+	}
 	for _, note := range g.notes[:max(0, len(g.notes)-1)] {
 		if !note.Replaced && (note.Booted == booted || note.Began <= began) {
 			g.unverified.recorded = max(note.Began, note.Reach)
@@ -42,8 +47,15 @@ func (g *Lineage) DoubtEarlier(booted origin.ServerTime, began wal.LSN) {
 func (g *Lineage) EndDoubt() { g.unverified = unverified{} }
 
 // KeepOnlyRecorded cuts the earlier runs back to what the notes vouch for. It comes between DoubtEarlier and EndDoubt.
+//
+// The answer says nothing of a run that the node has heard of only since it asked. That may be the very restore that took
+// the landmark away, and the nodes that saw it have looked back for themselves.
 func (g *Lineage) KeepOnlyRecorded() {
-	g.editEarlier(func(r *run) { r.cut(wal.SeamAt(g.unverified.recorded), false) })
+	g.editEarlier(func(r *run) {
+		if slices.Contains(g.unverified.runs, r.Booted) {
+			r.cut(wal.SeamAt(g.unverified.recorded), false)
+		}
+	})
 }
 
 // Retrace notes that the log has a landmark, and has what an earlier run wrote from there on. Interrupted is as in origin.LookbackResult.

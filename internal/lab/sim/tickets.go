@@ -210,7 +210,7 @@ func (w *World) shedTickets() (complaint string) {
 		for _, part := range slices.DeleteFunc(held, func(p token.Part) bool { return !p.IsTicket() }) {
 			name, _ := token.DecodeKey(nil, part.Key)
 			i := slices.IndexFunc(w.store.Keys, func(k *pgmodel.Key) bool { return k.Name == string(name) })
-			if i < 0 {
+			if i < 0 || mayBeTooLong(w.store.Keys[i]) {
 				i = w.IntN(len(w.store.Keys))
 			}
 			keys, complaint = append(keys, w.store.Keys[i]), "a session still holds "+c.tokens.Text()
@@ -241,4 +241,9 @@ func (w *World) withoutTickets(from, to *node, message protocol.Message) protoco
 // mayLackVerdicts reports whether a node that got a read at some time may have heard only from older keepers.
 func (w *World) mayLackVerdicts(began virtual.Time) bool {
 	return len(w.olderKeepers) > 0 || (w.upgradedAt != 0 && began < w.upgradedAt+time.Second)
+}
+
+// mayBeTooLong reports whether a read of a key may get the error of a list with too many rows, which brings no token.
+func mayBeTooLong(key *pgmodel.Key) bool {
+	return key.Query != nil && slices.ContainsFunc(key.Query.Results, func(r *pgmodel.Result) bool { return r.TooLong })
 }
