@@ -73,7 +73,9 @@ func (s *fills) sendWant(now clock.Instant, wq *queue) (again clock.Instant) {
 	again = wq.retryAt
 	want := protocol.Want{Sent: now, Key: wq.key, Seen: w.seen}
 	for _, waiter := range wq.waiters {
-		if s.feed.View().AwaitsDial(waiter.need, waiter.Arrived) {
+		// A ticket's commit is nearly always on its way, and then takes no new connection.
+		awaitsCommit := waiter.need == fresh.Unlisted && now < waiter.patience
+		if !awaitsCommit && s.feed.View().AwaitsDial(waiter.need, waiter.Arrived) {
 			s.keepers.AskForDial(now, waiter.Arrived)
 			again = min(again, soon)
 		} else if now < waiter.patience {

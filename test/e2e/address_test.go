@@ -16,20 +16,26 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/relay"
 )
 
+// endpoint lists one address for a shard, which leads new connections to the returned member. It must be called before the nodes start.
+func (c *tier) endpoint(s *shard) *atomic.Pointer[pgshard.Member] {
+	var writer atomic.Pointer[pgshard.Member]
+	writer.Store(s.Primary())
+	endpoint, err := relay.Listen(c.freeAddr(), func(context.Context, net.Conn, func()) (relay.Route, error) {
+		return relay.Route{Upstream: writer.Load().Addr}, nil
+	})
+	check(c.T, err)
+	c.Cleanup(endpoint.Close)
+	s.listed = []listing{{name: "writer", url: pgshard.TierURLAt(endpoint.Addr())}}
+	return &writer
+}
+
 // A managed service moves its writer's address to the promoted standby. The old primary may live
 // on, and keep the connections that it has.
 func TestALoneAddressIsFollowedToAPromotedStandby(t *testing.T) {
 	variants(t, map[string]int{"one node": 1, "two nodes": 2}, func(t *testing.T, nodes int) {
 		c := prepare(t, layout{store: pgtest.Options{Replicas: 1, Async: true}})
 		s := c.shards[0]
-		var writer atomic.Pointer[pgshard.Member]
-		writer.Store(s.Primary())
-		endpoint, err := relay.Listen(c.freeAddr(), func(context.Context, net.Conn, func()) (relay.Route, error) {
-			return relay.Route{Upstream: writer.Load().Addr}, nil
-		})
-		check(t, err)
-		t.Cleanup(endpoint.Close)
-		s.listed = []listing{{name: "writer", url: pgshard.TierURLAt(endpoint.Addr())}}
+		writer := c.endpoint(s)
 		check(t, s.CatchUp(t.Context()))
 		c.start(nodes)
 		c.awaitFresh()
@@ -49,7 +55,7 @@ func TestALoneAddressIsFollowedToAPromotedStandby(t *testing.T) {
 		c.reads(reader.GetStrict, "trips:4", tripRow(4, 0))
 
 		// It keeps the new primary from giving a stream, whose gap would drop the old entries.
-		_, err = pgtest.Connect(t, successor.DSN).Exec(t.Context(), "BEGIN; SELECT pg_current_xact_id()")
+		_, err := pgtest.Connect(t, successor.DSN).Exec(t.Context(), "BEGIN; SELECT pg_current_xact_id()")
 		check(t, err)
 		writer.Store(successor)
 		eventually(t, func() error { return successor.Exec(t.Context(), "UPDATE trips SET rev = 1 WHERE id IN (1, 5)") }) // once it is admitted
@@ -60,6 +66,26 @@ func TestALoneAddressIsFollowedToAPromotedStandby(t *testing.T) {
 		c.reads(session.Get, "trips:2", tripRow(2, 1))
 		c.reads(reader.Get, "trips:4", tripRow(4, 0))
 	})
+}
+
+// The ticket names the old primary, and COMMIT PREPARED needs no admission.
+func TestAPreparedTicketIsMetOnceItCommitsWhereALoneAddressHasMoved(t *testing.T) {
+	t.Parallel()
+	c := ticketed(t, layout{store: pgtest.Options{Replicas: 1, Async: true}})
+	s := c.shards[0]
+	writer, successor := c.endpoint(s), s.Members[1]
+	c.start(1)
+	c.awaitFresh()
+	c.warm("trips:1")
+	s.streamed(s.Members)
+	session := c.resume(c.ticketIn(pgtest.Connect(t, s.Primary().DSN), "BEGIN; "+setRevSQL(1, 1)+"; PREPARE TRANSACTION 'p'"))
+	check(t, s.CatchUp(t.Context()))
+
+	coordinator := pgtest.Connect(t, successor.DSN)
+	pgtest.Exec(t, successor, "SELECT pg_promote()")
+	writer.Store(successor)
+	check(t, coordinator.PgConn().Exec(t.Context(), "COMMIT PREPARED 'p'").Close())
+	c.reads(session.Get, "trips:1", tripRow(1, 1))
 }
 
 func TestALoneMembersReadsAreRefusedWhileRedialsFailAndGoOnWithAReloadedPassword(t *testing.T) {

@@ -140,8 +140,10 @@ func (t *session) demand(l *Layout, v *View) wal.LSN {
 
 // AwaitsDial reports whether a read that demands a new proof must also wait for a new connection to
 // a lone member. The old connections may lead to a primary that its address has left.
+//
+// That includes a ticket whose transaction is not seen to have ended. If it is prepared, the next primary may have committed it.
 func (v *View) AwaitsDial(demand wal.LSN, arrived clock.Instant) bool {
-	return v.Solo && demand == wal.Never && v.Lineage.Unanimous < arrived
+	return v.Solo && demand >= Unlisted && v.Lineage.Unanimous < arrived
 }
 
 // settledBy reports whether a value is fresh as of the read's arrival, and so has all that any
