@@ -16,9 +16,9 @@ A token from B names a run that the node does not know, so its read waits for a 
 Behind a lone `url`, a ticket whose transaction is not seen to have ended waits for a new connection too, as a strict read does.
 
 ## Cost
-A read with the ticket of an open transaction costs a login, which waiting reads share. The node first waits for the feed, so a committed ticket costs none.
+A read with the ticket of an open transaction costs a login, which waiting reads share. So does one whose feed is late. The node first waits for the feed, and in the simulator 400 reads just after their commits asked for 11 logins.
 To ask for the login only while the primary has prepared transactions would be cheaper, but keepers learn that only through the interlock.
 
 ## Test
 `TestAPreparedTicketIsMetOnceItCommitsWhereALoneAddressHasMoved` failed without the fix in 36 of 40 seeds, and on real servers, with the interlock on, in 5 of 5 runs.
-`TestACommittedTicketTakesNoNewConnectionToALonePrimary` fails if the node does not wait for the feed first.
+`TestACommittedTicketSeldomTakesANewConnectionToALonePrimary` fails, with 393 logins, if the node does not wait for the feed first.

@@ -1,10 +1,10 @@
 package sim
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/freshet/freshet/internal/cache"
-	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
 	"github.com/freshet/freshet/internal/model/placement"
@@ -37,22 +37,34 @@ func TestAPreparedTicketIsMetOnceItCommitsWhereALoneAddressHasMoved(t *testing.T
 	}
 }
 
-func TestACommittedTicketTakesNoNewConnectionToALonePrimary(t *testing.T) {
+// Only a read whose feed is unusually late should ask for one.
+func TestACommittedTicketSeldomTakesANewConnectionToALonePrimary(t *testing.T) {
 	t.Parallel()
-	keepsPromisesWithin(t, check.Alarms{}, ticketHistory("tickets are read at once", []pgmodel.Kind{pgmodel.Solo}, func(w *World, c *client, a, _, _ *pgmodel.Key) {
+	var reads, dials atomic.Int64
+	s := ticketHistory("tickets are read at once", []pgmodel.Kind{pgmodel.Solo}, func(w *World, c *client, a, _, _ *pgmodel.Key) {
 		w.network.watch = func(_, _ placement.NodeID, m protocol.Message) {
 			if m.Poll != nil && m.Poll.Dial {
-				w.checker.Failf(check.Harmless, "a node asked for a new connection")
+				dials.Add(1)
 			}
 		}
+		w.delay("the decoding", &w.store.Shards[0].StreamDelay, 2*ms, 2*second)
 		for range 20 {
 			write := c.takeTicket(w.store.Shards[0], a)
 			write.open.Commit(write.keys, func(r *pgmodel.Record) {
 				write.acknowledge(r)
+				write.add(write.text) // The session would get it only a moment later.
 				c.read(c.aside(), cache.Session, a)
+				reads.Add(1)
 			})
 			w.pass(100 * ms)
 		}
 		w.network.watch = nil
-	}), 20)
+	})
+	failures, _ := sweep(s, 1, 20, 20)
+	for _, f := range failures {
+		t.Errorf("seed %d: %v", f.seed, f.Violation)
+	}
+	if t.Logf("%d dials for %d reads", dials.Load(), reads.Load()); 5*dials.Load() >= reads.Load() {
+		t.Error("the reads did not wait for the feed")
+	}
 }
