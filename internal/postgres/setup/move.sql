@@ -59,17 +59,30 @@ CREATE OR REPLACE FUNCTION freshet.partly_cached() RETURNS text LANGUAGE sql STA
   RETURN (SELECT string_agg(prefix, ', ' ORDER BY prefix) FROM freshet.tables WHERE columns IS NOT NULL AND method <> 'whole');
 
 -- Keeps migrations off the tables that a move reads, until the transaction ends. A table that is rewritten after a snapshot looks empty to it.
+-- A migration may lock several in any order, so this waits for one table only while it holds none of the others.
 CREATE OR REPLACE FUNCTION freshet.lock_tables_to_move() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '10s' AS $$
 DECLARE
-  t freshet.tables;
+  give_up CONSTANT timestamptz := clock_timestamp() + '10 s';
+  t       freshet.tables;
+  awaited text := '';
 BEGIN
   IF freshet.keeps_snapshot() THEN
     RAISE 'this transaction may not see the rows as they are now; call again after BEGIN ISOLATION LEVEL READ COMMITTED'
       USING ERRCODE = 'invalid_transaction_state';
   END IF;
-  FOR t IN SELECT * FROM freshet.tables WHERE method <> 'whole' ORDER BY prefix LOOP
-    EXECUTE format('LOCK %I.%I IN ACCESS SHARE MODE', t.schema, t.name);
+  LOOP
+    BEGIN
+      FOR t IN SELECT * FROM freshet.tables WHERE method <> 'whole' ORDER BY prefix <> awaited, prefix LOOP
+        EXECUTE format('LOCK %I.%I IN ACCESS SHARE MODE %s', t.schema, t.name, CASE WHEN t.prefix <> awaited THEN 'NOWAIT' END);
+      END LOOP;
+      RETURN;
+    EXCEPTION WHEN lock_not_available THEN -- which gives up the block's locks
+      IF clock_timestamp() >= give_up THEN
+        RAISE;
+      END IF;
+      awaited := t.prefix;
+    END;
   END LOOP;
 EXCEPTION WHEN undefined_table OR invalid_schema_name OR wrong_object_type OR lock_not_available THEN
   RAISE 'the rows of % cannot be checked: %; call again when the migration has ended', t.prefix, SQLERRM

@@ -9,6 +9,8 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/postgres/setup"
 )
 
 // rewrite gives trips a new file, which looks empty to an earlier snapshot, and changes no value.
@@ -53,6 +55,32 @@ func TestATakeThatWaitsForARewriteSeesARowThatShouldBeGone(t *testing.T) {
 	shardtest.Must(t, <-rewritten)
 	if err := <-taken; err == nil || !strings.Contains(err.Error(), copyDiffers) {
 		t.Errorf("the take gave %v", err)
+	}
+}
+
+func TestAMoveWaitsForAMigrationOfTwoTablesInEitherOrder(t *testing.T) {
+	t.Parallel()
+	spec := shardtest.SpecOf(t, 2, "{name: trips}", "{name: stops}")
+	const schema = tripsSQL + "; CREATE TABLE stops (LIKE trips INCLUDING ALL)"
+	for first, second := range map[string]string{"trips": "stops", "stops": "trips"} {
+		t.Run(first+" first", func(t *testing.T) {
+			t.Parallel()
+			from, to := pgtest.Start(t, pgtest.Options{}).Primary(), pgtest.Start(t, pgtest.Options{}).Primary()
+			for shard, m := range []*pgshard.Member{from, to} {
+				pgtest.Exec(t, m, schema)
+				pgtest.Exec(t, m, setup.SQL(spec, keyspace.Shard(shard), pgshard.TierRole))
+			}
+			migrateAround := func(m *pgshard.Member, step string) {
+				migration := pgtest.Connect(t, m.DSN)
+				run(t, migration, "BEGIN; ALTER TABLE "+first+" ADD memo text")
+				stepped := queue(t, m, 1, step)
+				run(t, migration, "ALTER TABLE "+second+" ADD memo text; COMMIT")
+				shardtest.Must(t, <-stepped)
+			}
+			take := release(t, from, "{0}")
+			migrateAround(to, take)
+			migrateAround(from, "SELECT freshet.digests('{2}')")
+		})
 	}
 }
 
