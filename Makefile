@@ -16,7 +16,7 @@ GOLANGCI_LINT ?= $(shell command -v golangci-lint || echo $(GO) run github.com/g
 
 .PHONY: build binary postgres compiled tools compare compare-hits audit demo lint lint-when-idle dist clean $(CLIENT_CHECKS)
 .PHONY: test test-all test-rest test-quick test-servers test-packages test-e2e test-simulator test-simulator-race test-flaws
-.PHONY: test-surroundings test-timed test-releases test-chart test-clients test-baseline
+.PHONY: test-surroundings test-bench test-releases test-chart test-clients test-baseline
 
 # Builds bin/freshet. Only the sandbox needs PostgreSQL, so the lack of one is no failure here.
 build: binary
@@ -49,10 +49,8 @@ GO_TEST = $(GO) test -timeout 60m $(if $(CI),-exec '$(CURDIR)/scripts/in-own-ses
 WHEN_IDLE = $(if $(shell command -v chrt),chrt --idle 0,nice -n 19)
 # The simulator fills every core, but its clock is virtual.
 SIMULATE = $(WHEN_IDLE) $(GO) test -timeout 120m
-# A test with such a name asserts speed, as all of lab/bench's do. Only test-timed runs them.
-TIMED = ^TestTimed
 
-# Checks safety and counts.
+# Checks safety and counts. No test asserts speed.
 test: compiled
 	+@$(call side-by-side,test-servers test-simulator test-flaws)
 
@@ -61,7 +59,7 @@ test-all: postgres
 
 # What test-all adds to test.
 test-rest: compiled tools
-	+@$(call in-turn,test-surroundings test-timed)
+	+@$(call in-turn,test-surroundings test-bench)
 
 # Fills Go's cache with what the tests will build, so that no compiler takes the cores from a running server.
 compiled: postgres
@@ -83,12 +81,12 @@ test-servers: postgres
 SLOWEST = $(addprefix ./,internal/postgres/setup internal/cluster internal/client/dispatch internal/cache test/goclient internal/cache/fresh \
 	internal/client/web internal/keeper internal/postgres/probe internal/edge internal/postgres/fill internal/lab/sandbox rollout)
 test-packages: postgres
-	$(GO_TEST) -p $(PACKAGES_AT_ONCE) -parallel $(TESTS_AT_ONCE) -skip '$(TIMED)' $(TESTFLAGS) \
+	$(GO_TEST) -p $(PACKAGES_AT_ONCE) -parallel $(TESTS_AT_ONCE) $(TESTFLAGS) \
 		$$($(GO) list $(SLOWEST) ./... | grep -Ev '/(lab/sim|lab/bench|test/e2e)$$')
 	$(GO) test -C test/audit $(TESTFLAGS) ./...
 
 test-e2e: postgres
-	$(GO_TEST) -parallel $(CLUSTERS_AT_ONCE) -skip '$(TIMED)' $(TESTFLAGS) ./test/e2e
+	$(GO_TEST) -parallel $(CLUSTERS_AT_ONCE) $(TESTFLAGS) ./test/e2e
 
 test-simulator:
 	$(SIMULATE) $(filter-out -race,$(TESTFLAGS)) ./internal/lab/sim
@@ -107,11 +105,9 @@ test-flaws:
 test-surroundings: postgres
 	+@$(call side-by-side,test-clients $(CLIENT_CHECKS) test-releases test-chart $(if $(RACE),test-simulator-race))
 
-# These need the machine to themselves.
-test-timed: postgres
+# Short runs of the bench. They assert no speed, but a run that keeps time shows the most, so they get the machine to themselves.
+test-bench: postgres
 	$(GO_TEST) -parallel $(CLUSTERS_AT_ONCE) $(TESTFLAGS) ./internal/lab/bench
-	$(GO_TEST) -p 1 -parallel 1 -run '$(TIMED)' $(TESTFLAGS) \
-		$$($(GO) list -f '{{.Dir}}' ./... | while read -r dir; do grep -qs '^func TestTimed' "$$dir"/*_test.go && echo "$$dir"; done)
 
 # The rules of a read and of a proof, and a few seeds of each simulated fault. Needs no PostgreSQL.
 test-quick:

@@ -16,4 +16,4 @@ In 8e69c2d. The query checks the row's size, and the node remembers the outcome 
 None known.
 
 ## Test
-`TestTimedReadsOfAnOversizedRowSpareOtherKeys`. The fix and the test came together in 8e69c2d, and the test was not seen to fail apart from it.
+`TestReadsOfAnOversizedRowSpareOtherKeys` counts the fills. It fails if the node does not remember the outcome.

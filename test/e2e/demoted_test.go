@@ -17,14 +17,14 @@ func TestAQuorumIsServedWhileItsPrimaryIsDemoted(t *testing.T) {
 	c.awaitWitnesses()
 	signal := pgtest.Value[string](t, old, "SELECT current_setting('data_directory') || '/standby.signal'")
 	check(t, old.Stop(t.Context()))
-	check(t, c.firstRefusal("trips:1", tripRow(1, 0)))
+	c.neverRefuses("trips:1", tripRow(1, 0))
 
 	check(t, os.WriteFile(signal, nil, 0o666))
 	check(t, old.Start(t.Context()))
 	s.await(old, "SELECT count(*) = 2 FROM pg_stat_replication WHERE application_name NOT LIKE 'freshet:%'")
 	c.awaitProbed(old)
-	check(t, c.firstRefusal("trips:1", tripRow(1, 0)))
-	check(t, c.firstRefusal("trips:2", tripRow(2, 0)))
+	c.neverRefuses("trips:1", tripRow(1, 0))
+	c.neverRefuses("trips:2", tripRow(2, 0))
 
 	pgtest.Exec(t, old, "SELECT pg_promote()")
 	c.writeOnceAdmitted(old.DSN, 1)

@@ -45,7 +45,7 @@ func TestADeposedPrimaryStopsReadsByAWriteAndNotByItsHousekeeping(t *testing.T) 
 	variants(t, map[string]bool{"a write": true, "an automatic ANALYZE": false}, func(t *testing.T, writes bool) {
 		c, old := deposeAndWake(t, async)
 		s := c.shards[0]
-		check(t, c.firstRefusal("trips:1", tripRow(1, 1)))
+		c.neverRefuses("trips:1", tripRow(1, 1))
 		if writes {
 			pgtest.Exec(t, old, "UPDATE trips SET rev = 2 WHERE id = 1")
 			c.withholds("trips:1", "second primary")
@@ -54,7 +54,7 @@ func TestADeposedPrimaryStopsReadsByAWriteAndNotByItsHousekeeping(t *testing.T) 
 		s.set(old, "autovacuum", "on")
 		s.await(old, "SELECT last_autoanalyze IS NOT NULL FROM pg_stat_user_tables WHERE relname = 'trips'")
 		pgtest.Exec(t, old, "BEGIN; UPDATE trips SET rev = 2; ROLLBACK; CHECKPOINT")
-		check(t, c.firstRefusal("trips:1", tripRow(1, 1)))
+		c.neverRefuses("trips:1", tripRow(1, 1))
 		pgtest.Exec(t, old, "UPDATE trips SET rev = 2 WHERE id = 1")
 		c.withholds("trips:1", "second primary")
 	})
@@ -78,7 +78,7 @@ func TestAWokenPrimaryStopsOnlyTheKeysOfItsEarlierWrites(t *testing.T) {
 	old.Resume()
 	c.awaitProbed(old)
 	c.withholds("trips:2", "a write to this key")
-	check(t, c.firstRefusal("trips:1", tripRow(1, 1)))
+	c.neverRefuses("trips:1", tripRow(1, 1))
 	c.reads(c.client.GetStrict, "trips:3", tripRow(3, 0))
 	c.withholds("trips:2", "a write to this key")
 

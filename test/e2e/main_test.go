@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -23,6 +24,7 @@ var built, plain = bintest.Binary{Race: true}, bintest.Binary{}
 func TestMain(m *testing.M) {
 	defer built.Remove()
 	defer plain.Remove()
+	go stalls.Run(context.Background())
 	m.Run()
 }
 

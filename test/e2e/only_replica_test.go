@@ -9,6 +9,6 @@ import (
 func TestMissesGoOnAtOnceBesideACommitThatWaitsForTheOnlyReplica(t *testing.T) {
 	variants(t, map[string]int{"one node": 1, "three nodes": 3}, func(t *testing.T, nodes int) {
 		c := loseOnlyReplica(t, nodes, pgtest.Options{Replicas: 1})
-		check(t, c.firstRefusal("trips:2", tripRow(2, 0)))
+		c.neverRefuses("trips:2", tripRow(2, 0))
 	})
 }

@@ -47,7 +47,7 @@ func TestMissesGoOnAtOnceWhenTheOnlyReplicaIsLostWithNoCommitWaiting(t *testing.
 	s.exec("BEGIN; UPDATE trips SET rev = 1 WHERE id = 3; ROLLBACK")
 	s.exec("SELECT pg_sleep(3)") // The proofs from before the loss must have run out.
 	c.follows("trips:1", tripRow(1, 0))
-	check(t, c.firstRefusal("trips:2", tripRow(2, 0)))
+	c.neverRefuses("trips:2", tripRow(2, 0))
 }
 
 func TestAReaderOfAnUntouchedRowLosesNothingWithLogThatNoReplicaHad(t *testing.T) {

@@ -39,17 +39,15 @@ func TestNoReadIsRefusedBetweenTheReloadsThatBringARoleWithItsOwnPassword(t *tes
 	logInAs("heir:new")
 	c.setUp(s)
 
-	var refusal error
 	for i, n := range c.nodes {
 		c.configure(n)
 		eventually(t, func() error {
 			out, err := c.attempt(n, "reload")
 			return complain(err == nil, "%s: %v", out, err)
 		})
-		for id := 10 * i; id < 10*i+3 && refusal == nil && i < len(c.nodes)-1; id++ {
-			refusal = c.firstRefusal(tripKey(id), tripRow(id, 0))
+		for id := 10 * i; id < 10*i+3 && i < len(c.nodes)-1; id++ {
+			c.neverRefuses(tripKey(id), tripRow(id, 0))
 		}
 	}
 	c.follows("trips:100", tripRow(100, 0))
-	check(t, refusal)
 }
