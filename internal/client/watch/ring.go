@@ -46,22 +46,14 @@ type ringer struct {
 //  3. Those leases end too, and wake twice as many.
 //
 // It yields only while it is ahead of time, since each yield waits for that whole queue, which the application may keep long.
-// Watchers who believe no row can wait, so they go last and never in haste.
 func (r ringer) ringCrowd(bells []*bell) {
-	believers := 0
-	for i, b := range bells {
-		if b.watch.Believes() {
-			bells[believers], bells[i] = b, bells[believers]
-			believers++
-		}
-	}
 	done := 0
 	for some := range slices.Chunk(bells, bellsAtOnce) {
 		now := r.now()
 		woke := r.ringSome(some, now)
 		done += len(some)
-		inHaste := done < believers && now.Sub(r.began) >= r.within*time.Duration(done)/time.Duration(believers)
-		if woke && !inHaste {
+		aheadOfTime := now.Sub(r.began) < r.within*time.Duration(done)/time.Duration(len(bells))
+		if woke && aheadOfTime {
 			r.yield()
 		}
 	}

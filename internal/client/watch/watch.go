@@ -25,7 +25,7 @@ type Watch struct {
 	declines uint8
 	removed  bool
 
-	// mu guards the rest. Next changes only urgent, shown, warned and believes, so the ledger may read the others without it.
+	// mu guards the rest. Next changes only urgent, shown and warned, so the ledger may read the others without it.
 	mu sync.Mutex
 	// lease vouches for its value, if it has a digest. If not, that is how long the value may take.
 	lease  *lease
@@ -41,8 +41,6 @@ type Watch struct {
 	joining bool
 	// shown says that the watcher's last news is this value, and warned that it is NotCurrent.
 	shown, warned bool
-	// believes says that its last news is a value, this one or an earlier.
-	believes bool
 }
 
 // Kind says what news a watcher has.
@@ -79,15 +77,7 @@ func (w *Watch) Next(now clock.Instant) (news News, ok bool) {
 	default:
 		w.shown, w.warned = news.Kind == Value, news.Kind == NotCurrent
 	}
-	w.believes = news.Kind == Value
 	return news, true
-}
-
-// Believes reports whether the watcher takes a value for current, and so must hear any news within the bound.
-func (w *Watch) Believes() bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.believes
 }
 
 // HasNews reports whether Next would return any. If not, the watch is woken again once it may have some.

@@ -43,7 +43,7 @@ func crowd(count int, until clock.Instant) (bells []*bell) {
 	shared := new(lease)
 	shared.endAt(until)
 	for range count {
-		bells = append(bells, &bell{watch: &Watch{lease: shared, believes: true}, rung: make(chan struct{}, 1)})
+		bells = append(bells, &bell{watch: &Watch{lease: shared}, rung: make(chan struct{}, 1)})
 	}
 	return bells
 }
