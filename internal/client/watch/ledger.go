@@ -30,6 +30,8 @@ const (
 	// With more than mostWatches, a lease would end before the next came.
 	tellTime    = 3 * time.Microsecond
 	mostWatches = 250_000
+	// One Tick finds sets for so many watches, which takes about a millisecond.
+	mostPlaced = 1024
 )
 
 // Ledger is a client's watches, and the leases that vouch for them. Only its watches' own methods may overlap its methods.
@@ -48,6 +50,8 @@ type Ledger struct {
 		watches []*Watch
 		due     clock.Instant
 	}
+	// placing are those that have waited long enough.
+	placing []*Watch
 }
 
 // grace is what is left of a lease for watches that it no longer covers. Most get another before it ends, and notice nothing.
@@ -294,9 +298,12 @@ func (l *Ledger) wakeAll() {
 			w.wake()
 		}
 	}
+	for _, w := range l.placing {
+		w.wake()
+	}
 }
 
-// Drop forgets a set whose call has failed. Its watches join others at the next Tick, each with its digest and its token.
+// Drop forgets a set whose call has failed. Its watches join others from the next Tick on, each with its digest and its token.
 func (l *Ledger) Drop(s *Set, reason string) {
 	l.sets = slices.DeleteFunc(l.sets, func(other *Set) bool { return other == s })
 	atOnce := &l.homeless[0].watches
@@ -317,8 +324,13 @@ func (l *Ledger) Drop(s *Set, reason string) {
 // Up to mostSorted watches of a dropped set keep their order, so that a simulation can be repeated.
 const mostSorted = 1024
 
-// Tick wakes the watches whose leases have ended, and finds sets for those that have waited long enough.
-func (l *Ledger) Tick(now clock.Instant) {
+// Tick wakes the watches whose leases have ended, and finds sets for some that have waited long enough. It reports whether more of those are left.
+// Were it to place them all:
+//
+//  1. A node goes silent, and is given up just before its lease ends.
+//  2. Its 40,000 watches are placed, and Go puts that work behind all other goroutines every 10 ms.
+//  3. Their watchers are told only after that, and the other nodes' replies wait as long.
+func (l *Ledger) Tick(now clock.Instant) (more bool) {
 	for _, s := range l.sets {
 		if !s.lapsed && now >= s.lease.until() {
 			s.lapsed = true
@@ -339,13 +351,17 @@ func (l *Ledger) Tick(now clock.Instant) {
 	})
 	for i := range l.homeless {
 		if waiting := &l.homeless[i]; now >= waiting.due {
-			watches := waiting.watches
-			waiting.watches = nil
-			for _, w := range watches {
-				if !w.removed {
-					l.place(now, w)
-				}
-			}
+			l.placing, waiting.watches = append(l.placing, waiting.watches...), nil
 		}
 	}
+	some := l.placing[:min(len(l.placing), mostPlaced)]
+	for _, w := range some {
+		if !w.removed {
+			l.place(now, w)
+		}
+	}
+	if l.placing = l.placing[len(some):]; len(l.placing) == 0 {
+		l.placing = nil
+	}
+	return l.placing != nil
 }

@@ -153,6 +153,30 @@ func TestALeaseLeavesTimeToTellTheLargestCrowd(t *testing.T) {
 	}
 }
 
+func TestALeaseEndsOnTimeWhileADeadNodesWatchesAreMoved(t *testing.T) {
+	const watches = 10 * mostPlaced
+	s := newStory()
+	for range watches - 1 {
+		s.Add(s.now, "trips:2", "", func() {})
+	}
+	s.reply(900*ms, "a")
+	s.Drop(s.set, "the node has gone silent")
+	s.connect()
+	s.Choose = func(*Watch) (*Set, string) {
+		s.now = s.now.Add(time.Second / 5 / mostPlaced)
+		return s.set, ""
+	}
+	for end, more := s.now.Add(900*ms), true; more; {
+		more = s.Tick(s.now)
+		if s.listen(); s.now.Sub(end) > 500*ms && len(s.heard) < 2 {
+			t.Fatalf("%v after its lease, the watcher has heard %q", s.now.Sub(end), s.heard)
+		}
+	}
+	if len(s.set.byID) != watches {
+		t.Errorf("%d of %d watches have moved", len(s.set.byID), watches)
+	}
+}
+
 func TestNewWatchesAreSentNoFasterThanTheNodeReplies(t *testing.T) {
 	const watches = 20_000
 	s, sent := newStory(), 0

@@ -313,10 +313,20 @@ func (w *Watcher) hangUp(c *conn, reason string) {
 	}
 }
 
-func (w *Watcher) advance() {
-	w.ledger.Tick(clock.Now())
+func (w *Watcher) advance() (more bool) {
+	more = w.ledger.Tick(clock.Now())
 	for _, c := range w.conns {
 		c.call()
+	}
+	return more
+}
+
+// catchUp places waiting watches until the next tick is due, and lets go of the lock between their batches.
+func (w *Watcher) catchUp() {
+	for more, until := true, clock.Now().Add(TickInterval); more && clock.Now() < until; {
+		w.mu.Lock()
+		more = w.advance()
+		w.unlock()
 	}
 }
 
@@ -330,13 +340,16 @@ func (w *Watcher) keepTicking() {
 			return
 		case <-ticker.C:
 		}
-		if !w.tick() {
+		again, more := w.tick()
+		if !again {
 			return
+		} else if more {
+			w.catchUp()
 		}
 	}
 }
 
-func (w *Watcher) tick() (again bool) {
+func (w *Watcher) tick() (again, more bool) {
 	w.mu.Lock()
 	defer w.unlock()
 	now := clock.Now()
@@ -356,7 +369,7 @@ func (w *Watcher) tick() (again bool) {
 			w.hangUp(c, "")
 		}
 	}
-	w.advance()
+	more = w.advance()
 	w.ticking = w.ledger.watches > 0 || len(w.conns) > 0
-	return w.ticking
+	return w.ticking, more
 }
