@@ -117,6 +117,9 @@ DECLARE
   occasion bigint;
   stamp    bigint;
   deadline timestamptz;
+  -- A look for a keeper takes over 1 ms, so 80 writers that each looked every 20 ms would starve the probe which admits them.
+  -- The first held writer looks so often. The others seldom do, and meanwhile watch only for its record of the admission.
+  naps     integer := 20;
 BEGIN
   -- The set-up itself is never held, since it is one way to turn this off.
   IF NOT freshet.holds_writes() OR (current_setting('freshet.setup', true) <> '') IS TRUE AND pg_has_role(session_user, current_user, 'MEMBER') AND NOT freshet.is_lent() THEN
@@ -135,10 +138,14 @@ BEGIN
       stamp := pg_sequence_last_value('freshet.held_since');
       IF (stamp & 0xFFFFF) IS DISTINCT FROM occasion THEN
         stamp := setval('freshet.held_since', ((extract(epoch FROM clock_timestamp()) * 1000)::bigint << 20) | occasion);
+        naps := 1;
       END IF;
       deadline := least(to_timestamp((stamp >> 20) / 1000.0), clock_timestamp()) + patience;
     ELSIF clock_timestamp() < deadline THEN
-      PERFORM pg_sleep(0.02);
+      FOR nap IN 1..naps LOOP
+        PERFORM pg_sleep(0.02);
+        EXIT WHEN pg_sequence_last_value('freshet.admitted') = freshet.admission() OR clock_timestamp() >= deadline;
+      END LOOP;
     ELSE
       -- Many drivers leave the hint out.
       RAISE 'this server was promoted or restored, or has restarted as a copy would, and no Freshet node has admitted it, so it takes no write to a cached table; '
