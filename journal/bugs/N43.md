@@ -18,3 +18,5 @@ Such reads are slowed and not refused: about two at a time, which took twice as 
 ## Test
 `TestARowIsCopiedOnlyForAClientWithRoomForIt` and `TestAPipelineOfWaitsForLargeRowsIsSlowedAndNotRefused`. Each fails without its part of the fix. The tester's case peaked at 229 MB,
 with 47,049 of 48,000 rows and the other client's slowest hit at 0.04 s.
+
+That case copies 168 GB through a Python client. At a load average of 150 to 200 it outlasts its runner's 400 s. Left to finish, it took 531 s with release 0.5 and 536 s at d043d1c0. Both gave all 48,000 rows, and peaked at 202 and 177 MB.
