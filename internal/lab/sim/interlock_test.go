@@ -167,9 +167,6 @@ var interlocks = []history{
 		w.cutFromNodes(late, true, true, 6*second)
 		m := w.addReplica(w.store.Shards[0], 0)
 		w.pass(w.Between(0, second))
-		for m.HasPrepared() { // The model promotes an unlisted member only if the interlock would hold its writes.
-			w.pass(ms)
-		}
 		w.promote(m, 6*second)
 	}}},
 	{rule: flaw.Tripwire, breaks: stale, Scenario: Scenario{"etcd is restored while no node runs", watched, func(w *World) { w.forgetFailover(true) }}},

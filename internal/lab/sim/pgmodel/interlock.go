@@ -62,13 +62,7 @@ func (m *Member) Sealed() bool { return m.tip().after.interlock.seal != 0 }
 
 // wouldWait reports whether a replica, if it were promoted, could acknowledge no write before an admission.
 func (m *Member) wouldWait() bool {
-	return m.Sealed() && !m.HasPrepared() && m.led != m.timeline() && m.tip().after.interlock.admitted <= m.timeline()
-}
-
-// HasPrepared reports whether the member's log has a prepared transaction, with a ticket or without.
-func (m *Member) HasPrepared() bool {
-	tip := m.tip()
-	return tip.after.interlock.prepared != nil || tip.tickets != nil && len(tip.tickets.prepared) > 0
+	return m.Sealed() && m.tip().after.interlock.prepared == nil && m.led != m.timeline() && m.tip().after.interlock.admitted <= m.timeline()
 }
 
 // Prepared is a transaction between the two phases of its commit.
@@ -150,7 +144,7 @@ func (m *Member) hold(retry func()) bool {
 func (m *Member) showInterlock(session *Connection) origin.Interlock {
 	lock := m.tip().after.interlock
 	shown := origin.Interlock{Seal: m.visible(nil).interlock.seal, Closed: m.Closed(), Admitting: slices.Contains(m.Locks.admitters, session)}
-	prepared, presumed := m.HasPrepared() && !flaw.On(flaw.Prepared), lock.admitted > m.timeline() && !flaw.On(flaw.Presumed)
+	prepared, presumed := lock.prepared != nil && !flaw.On(flaw.Prepared), lock.admitted > m.timeline() && !flaw.On(flaw.Presumed)
 	shown.Leaky = m.primary && (prepared || presumed)
 	if flaw.On(flaw.Triggers) {
 		shown.Seal = m.log[0].after.interlock.seal
@@ -163,8 +157,7 @@ func (m *Member) showPromotion() origin.Promotion {
 		return origin.Promotion{}
 	}
 	age, prepared := m.loop.Now()-m.promotedAt(), m.tip().after.interlock.prepared
-	inherits := prepared != nil && prepared.run != m.run || slices.ContainsFunc(m.PreparedTicketed(), m.inherits)
-	return origin.Promotion{By: m.now() - origin.ServerTime(age.Microseconds()), Inherits: inherits}
+	return origin.Promotion{By: m.now() - origin.ServerTime(age.Microseconds()), Inherits: prepared != nil && prepared.run != m.run}
 }
 
 // promotedAt is when the member's timeline began.

@@ -231,21 +231,17 @@ func (t *Ticketed) PreparedOnDeposed() bool {
 	return m != m.shard.Primary && m.primary && m.Up() && slices.Contains(m.tip().ticketLog().prepared, t)
 }
 
-// CommitPrepared is Commit on whichever server is the primary by now, admitted or not, if that has the transaction prepared.
+// CommitPrepared is Commit on whichever server is the primary by now, if that has the transaction prepared and can.
 // A commit that was lost can so be repeated, and then writes the same keys.
 func (t *Ticketed) CommitPrepared(keys []*Key, done func(*Record)) {
 	m := t.member.shard.Primary
 	if t.keys != nil {
 		keys = t.keys
 	}
-	if slices.Contains(m.PreparedTicketed(), t) && m.writable() && !slices.ContainsFunc(keys, m.blocked) {
-		m.shard.obscureRun = m.shard.obscureRun || m.inherits(t)
+	if slices.Contains(m.PreparedTicketed(), t) && m.passes() && !slices.ContainsFunc(keys, m.blocked) {
 		t.commitOn(m, keys, done)
 	}
 }
-
-// inherits reports whether another run prepared a transaction.
-func (m *Member) inherits(t *Ticketed) bool { return t.member != m || t.run != m.run }
 
 // ForgetStatuses truncates the commit log as far as no ticket needs it.
 func (m *Member) ForgetStatuses() {
