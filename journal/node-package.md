@@ -54,6 +54,31 @@ A pausing caller's read costs 204 µs without the timer that finds a frozen node
 | No stack in a retryable error | 200,000 reads in one tick were shed in 3.1 s, and not 7.9. Nearly all still fail, since making them takes longer than their deadline. |
 | `AsyncLocalStorage.run` in place of `AsyncResource.bind`, and no copy of a plain string's query | A wrapped `SELECT` in a session cost 251 µs against 93 unwrapped, and now 129 against 88. |
 
+### A stricter measure, and two cuts
+
+In one process, ioredis pays for a session's promise hooks too. So an independent tester (a model) gave each installed client a process of its own, and had them take turns.
+A lone caller in a session then cost 1.43 times ioredis's CPU in the first run, at a load of 147. Two processes with the same code differed by up to 0.3, so each variant below has five or six.
+Each cell is the mean ratio to ioredis of a lone caller, plain and in a session.
+
+| Variant | Load 145, 70 turns | Load 161, 60 turns | Load 145, 25 turns |
+|---|---|---|---|
+| Before | 1.01, 0.98 | 0.99, 1.10 | 1.11, 1.23 |
+| The next sweep comes in 4 ms, not 2, if no get is over 1 ms old | 0.98, 1.00 | 0.89, 1.00 | 1.06, 1.19 |
+| A get is written at once, if the last write left only one waiting | 0.87, 0.93 | 0.92, 1.00 | 1.13, 1.24 |
+| **Both** | | 0.87, 0.94 | 1.03, 1.05 |
+
+Each gains about 0.05 by itself, which is no more than one run's noise, but both together were lower in every run. With no timer at all, the ratio fell by 0.1 to 0.2. The rest of the profile is flat, and half of it is the kernel.
+The first cut leaves the longest wait for a hedge at about 5 ms. The second costs a crowd of reads one more packet when it follows a lone read, though never a multi-get.
+
+At real-time priority, which stood in for free cores, four processes of each gave these ratios:
+
+| Callers | 1 | 3 | 16 | 1 in a session | 3 in a session | 1 in a session, pausing 5 ms |
+|---|---|---|---|---|---|---|
+| Before | 1.01 | 0.90 | 0.45 | 0.90 | 0.88 | 1.00 |
+| After | 0.96 | 0.86 | 0.46 | 0.83 | 0.85 | 1.03 |
+
+Two later runs of the first method had at most 1.15 (at a load of 109) and 1.08 (real-time) over all eight cells. None of these runs had an idle machine.
+
 ## What a lost node costs
 
 `bench/main.ts faults`: `lost_s` at 5,000 reads a second, when the node of the client's own zone is struck, of three. One run each, and no read failed.
@@ -123,6 +148,31 @@ A watch that loses its node stays current until its last lease ends, which hides
 | Well, but the stream is 5 s late | 257, 1,285 | None | 203, 1,408 | 102 |
 
 A watch does not leave a slow node, nor return to a node that it has left. The bench's first version therefore struck a node that had no watches left.
+
+## Checked from outside
+
+An independent tester (a model) packed both packages, installed them elsewhere, and used them from the manual.
+
+**Statements.** 78 Node.js and 75 Python cases passed. Most run once unwrapped and once wrapped while the stream is 1 s late, and must give equal results and see their write. Unwrapped, 101 of them missed it.
+They include `lastval`, `COPY`, cursors, pipelines, weak commits, PgBouncer, Drizzle and SQLAlchemy. Only `getMany` failed at first, with a `TypeError` for keys that were no array.
+Reading the wrapper found two bugs that no run had shown: [a cancelled token](bugs/node-cancelled-token.md) and [a ticket's timeout](bugs/node-late-ticket.md).
+
+**A record.** Sessions ran in Node.js, Python threads and Python tasks. They wrote through node-postgres, Prisma, psycopg and Django in 24 ways, and made every kind of read. Their calls overlapped, and 8% went to the other language's service by header.
+Triggers copied each write to a second row, a list and a log. So the final log says which writes survived, and each answer names its write. A checker judged the calls' times, all on one clock, by 24 rules.
+
+| Faults | Runs | Writes | Lost | Reads | Watch updates | Wrong answers |
+|---|---|---|---|---|---|---|
+| Nodes killed, frozen, cut off, and restarted with current, old and empty `data_dir`s; late and cut streams; frozen applications; tickets off | 3 | 18,748 | 0 | 194,194 | 48,067 | 0 |
+| A quorum's failovers; members, zones and etcd killed and frozen | 3 | 17,100 | 0 | 225,632 | 44,795 | 0 |
+| Asynchronous failovers, with the replicas held back first (one run on Node 24) | 5 | 31,843 | 1,191 | 327,742 | 71,716 | 0 |
+
+The load was 130 to 270 on 32 cores. One run broke the rule that no write fails: three of Prisma's first transactions outlasted its own 2 s wait for a connection. The application then got a longer wait.
+A watch's lateness is excused by its own process's stalls, as the promise allows. Origin protection was not checked, and there was no upgrade, since the packages refuse nodes of 0.5.
+
+The checker can fail. With no wrapper, and plain reads in place of the others, it found 498 to 1,204 violations in 23 s. Nodes with the planted flaw `horizon` broke the 2 s bound 127 times. Events that were spoiled on purpose broke each of the 24 rules.
+
+**A lost node.** At 5,000 reads a second and real-time priority, a frozen or killed nearest node cost a `lost_s` of at most 0.013 in eight figures, with either number of copies. No read failed.
+At lower priorities the same faults showed 0.07 to 1.5, and calm times 0.04 to 2.3, which measures only the machine.
 
 ## Left out
 

@@ -84,3 +84,26 @@ Wrong guesses, and traps:
 | A bare `fetch` to Django: a write, and its redirect to a read | 200 of 200 |
 | The browser's script, under Node.js, and Go's `Transport` | 0 of 200 each |
 | A Python write, and `outgoing` to Go's middleware | 0 of 200 |
+
+## Checked from outside
+
+An independent tester (a model) [recorded both packages under faults](node-package.md#checked-from-outside), and found no bug in this one. The manual's line for SQLAlchemy failed on an async engine, whose `record.driver_connection` must be wrapped.
+
+**CPU.** Each installed client had a process of its own, and they took nine turns of 0.4 s. These are ratios of medians to redis-py with hiredis, in a session. The third run had real-time priority, which stood in for free cores.
+
+| Load | 16 threads | 1 thread | 1 thread, pausing 5 ms | 64 tasks | 1 task | 1 task, pausing |
+|---|---|---|---|---|---|---|
+| 147 | 0.64 | 0.85 | 0.98 | 0.25 | 0.69 | 1.03 |
+| 109 | 0.56 | 0.80 | 0.96 | 0.27 | 0.78 | 0.98 |
+| 173 | 0.63 | 1.11 | 0.96 | 0.21 | 0.91 | 1.05 |
+
+**A lost node.** `lost_s` over 12 s at 1,000 reads a second, when the nearest node is struck for 5 s. Each cell has two runs with `copies: all` and then two with 2, at real-time priority and a load of 80 to 190. No read failed.
+
+| Callers | No fault | Frozen | Killed |
+|---|---|---|---|
+| Tasks | 0, 0; 0.028, 0 | 0, 0; 0, 0.001 | 0.003, 0; 0, 0 |
+| 32 threads | 0, 0.011; 0.677, 0.005 | 0.007, 0.011; 0, 0.074 | 0.181, 0.020; 0, 0 |
+
+One figure is over the target of 0.1. Of its 181 late reads, 56 came within a second of the kill, and the rest after the node was back.
+Threads take longer than tasks to catch up after a stall of the machine, and at ordinary priority they lost up to 11 s, with or without a fault. We suspected the package's lock.
+But side by side for 8 s with no fault, it lost 0.7 to 1.1 s, and redis-py 1.1 to 1.7.
