@@ -200,7 +200,9 @@ func (gd *Guard) onlyPartnerProves(now clock.Instant) bool {
 	if gd.ledger.DefersToPartner() {
 		return now.Sub(proved) > prober.CurrentLag
 	}
-	return now.Sub(max(proved, gd.rights.startedAt)) > protocol.Usable && gd.stream.PartnerWell(now)
+	// A new history voids all proofs, the partner's too, and the nodes take a moment to say so.
+	prooflessSince := max(proved, gd.rights.startedAt, gd.prober.ForkedAt())
+	return now.Sub(prooflessSince) > protocol.Usable && gd.stream.PartnerWell(now)
 }
 
 // declines reports whether the keeper leaves a share to others. One that stands aside keeps its own
