@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keeper/prober"
 	"github.com/freshet/freshet/internal/model/origin"
 )
 
@@ -100,29 +99,5 @@ func TestAQuorumOfTwoSpendsWhileOneMemberIsLost(t *testing.T) {
 				t.Error("it does not spend")
 			}
 		})
-	}
-}
-
-// Writers wait for the probe that admits their primary, and a crowded member is slow to answer one that left just before.
-func TestTheProbeAfterAPromotionsFirstAnswerAdmitsIt(t *testing.T) {
-	s := newSealed(t, config.AcksPrimary)
-	s.silent[a], s.silent[b] = true, true
-	s.pass(600 * time.Millisecond)
-	s.promote(b)
-	s.silent[b], s.etcdDown = false, true
-	if s.pass(50 * time.Millisecond); s.written == nil || s.probed[b] || s.prober.Sent(b) > s.now.Add(-500*time.Millisecond) {
-		t.Fatalf("the write is %+v, and the last probe left %v ago", s.written, s.now.Sub(s.prober.Sent(b)))
-	}
-	s.etcdDown = false
-	s.pass(10 * time.Millisecond)
-	s.wantAdmitted(t, b)
-}
-
-func TestAPromotedMemberIsStillProbedWhileItsNamingHangs(t *testing.T) {
-	s := newSealed(t, config.AcksPrimary)
-	s.silent[a], s.etcdDown = true, true
-	s.promote(b)
-	if s.pass(2 * time.Second); s.written == nil || s.now.Sub(s.prober.Sent(b)) > 2*prober.Interval {
-		t.Errorf("the write is %+v, and the last probe left %v ago", s.written, s.now.Sub(s.prober.Sent(b)))
 	}
 }

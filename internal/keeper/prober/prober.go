@@ -103,9 +103,9 @@ func (pr *Prober) Reconfigure(now clock.Instant, config Config) {
 
 // Step sends the probes, the calls to etcd and the dials that are due.
 func (pr *Prober) Step(now clock.Instant, needs Needs) {
-	pr.writeRecord(now) // A probe may wait for it.
 	pr.sendProbes(now, needs)
 	pr.readRecord(now, needs)
+	pr.writeRecord(now)
 	pr.redial(now, needs)
 }
 

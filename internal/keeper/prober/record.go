@@ -27,8 +27,6 @@ const (
 	farther = 5 * time.Millisecond
 	// After a write, the next waits for its news. The wait doubles with each that brings none, up to slowestWrite.
 	firstWriteGap, slowestWrite = 50 * time.Millisecond, 800 * time.Millisecond
-	// A promoted member's next probe waits this long for the write that names it.
-	namingPatience = Interval
 )
 
 // recording schedules the reads and writes of the record.
@@ -140,14 +138,6 @@ func (pr *Prober) writeRecord(now clock.Instant) {
 	}
 	r.writing, r.retryAt = true, now.Add(r.writeGap)
 	pr.effects.WriteRecord(next)
-}
-
-// beingNamed reports whether a write is under way that lets the member's next probe admit it. To send one sooner holds up all writers:
-//
-//  1. The probe leaves without the admission, and the write ends a moment later.
-//  2. The answer is slow, since the member is crowded with writers that log in and wait. Only then can the next probe leave.
-func (pr *Prober) beingNamed(member int) bool {
-	return pr.recording.writing && pr.recording.naming && pr.ledger.Leadership.Unadmitted(member)
 }
 
 // AdmissionProblem says what holds up the shard's writes, or would make it depend on a node or on every member.

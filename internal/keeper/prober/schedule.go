@@ -28,8 +28,6 @@ const (
 	// A quorum's proofs wait for an answer this much longer than the member's round trip. It is what a frozen primary costs
 	// strict reads, and is short enough that nodes do not take the proofs for stalled.
 	reachPatience = 250 * time.Millisecond
-	// For bearingsTime after a start or a promotion, a keeper with no proof asks its members once a Tick, as long as two answer.
-	bearingsTime = 3 * time.Second
 )
 
 type probe struct {
@@ -94,9 +92,6 @@ func (pr *Prober) probeDue(now clock.Instant, member int, needs Needs) clock.Ins
 	}
 	// Regular probes leave together, so that a proof is as new as its newest part.
 	regular := p.sent.Next(Interval)
-	if pr.beingNamed(member) {
-		return max(regular, pr.ledger.Member(member).Received.Add(namingPatience))
-	}
 	answered := p.sent
 	if p.err != nil {
 		answered = 0
@@ -106,9 +101,6 @@ func (pr *Prober) probeDue(now clock.Instant, member int, needs Needs) clock.Ins
 	}
 	if p.err != nil || (out && !pr.ledger.Durability.Quorum()) { // Only a quorum's proof can use a marked member's answer.
 		return regular
-	}
-	if !out && pr.takesBearings(now) && pr.otherAnsweredSince(member, p.sent) {
-		regular = min(regular, p.sent.Add(Tick))
 	}
 	// Asking again and again helps only while the member moves or someone new is waiting.
 	again := func(gap time.Duration) clock.Instant {
@@ -134,21 +126,6 @@ func (pr *Prober) probeDue(now clock.Instant, member int, needs Needs) clock.Ins
 	case Regular:
 	}
 	return regular
-}
-
-// takesBearings reports whether a new keeper, or one with a new history, has yet to get proofs. That takes several answers of
-// the primary and a replica in turn, each to a question that left after the last answer, and reads will soon wait for it.
-func (pr *Prober) takesBearings(now clock.Instant) bool {
-	return pr.ledger.Problem() != "" && now.Sub(max(pr.started, pr.forkedAt)) < bearingsTime
-}
-
-func (pr *Prober) otherAnsweredSince(member int, since clock.Instant) bool {
-	for i := range pr.members {
-		if i != member && pr.ledger.Member(i).Received >= since {
-			return true
-		}
-	}
-	return false
 }
 
 // Moved says that a member's stream has shown it further on, so that asking again is worth while.
