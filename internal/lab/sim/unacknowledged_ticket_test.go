@@ -59,13 +59,15 @@ func TestATicketWhoseCommitOnlyThePrimaryHadGetsNoOlderRow(t *testing.T) {
 	}
 }
 
-// awaitAlarm reads a key until the session is told of a loss.
+// awaitAlarm reads a key until the session is told of a loss. It has one read out at a time, since two with the same token would both be told.
 func (c *client) awaitAlarm(key *pgmodel.Key) {
 	c.world.await(recoveryTime, func() string {
 		if c.alarms > 0 {
 			return ""
 		}
-		c.readNow(key)
+		if c.reading == 0 {
+			c.readNow(key)
+		}
 		return "the session has not been told of its loss"
 	})
 }
