@@ -27,6 +27,7 @@ ones are in [docs/performance.md](../docs/performance.md).
 | [tickets](tickets.md), [ticket-keepers](ticket-keepers.md), [ticket-writers](ticket-writers.md) | How can a token be taken inside the write's own transaction? |
 | [saved-rows](saved-rows.md) | How does a node keep its rows through a restart, and why are they right? |
 | [full-restart](full-restart.md) | Why did a restart of all nodes refuse for seconds, even with saved rows? |
+| [first-probe](first-probe.md) | Why did a shard go without a proof for seconds after a promotion? |
 | [snapshots](snapshots.md) | How does a multi-get show whole transactions? |
 | [watches](watches.md) | Why is a watch a repeated read under a lease? |
 | [auto-copies](auto-copies.md), [where-a-fill-goes](where-a-fill-goes.md) | What if one node cannot hold all rows, and who gets a row that was just read? |

@@ -88,7 +88,7 @@ In the first run the generator also had less of the machine, so that pair overst
 
 ## What is left
 - After a crash, twenty nodes have twenty places that lie far apart, and each takes a survey with a login.
-- A first probe is about 35 round trips.
+- [A first probe](first-probe.md) is still at least 11 round trips.
 - A node with no `data_dir`, or a new name, does not know which shards it kept.
 
 ## On twenty machines

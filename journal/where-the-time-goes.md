@@ -134,7 +134,7 @@ Each new primary takes 80 logins at once, and its machine had no idle time. With
 | Naming and admission | 0.23 s |
 | The replica catches up, and the primary shows its connection: three more probes | 0.46 s |
 
-[A stream that was closed](bugs/busy-promotion.md) and [a probe that logged in again](bugs/changing-probe.md) made the worst cases, and are fixed. Putting that first probe's queries into fewer round trips has not been tried.
+[A stream that was closed](bugs/busy-promotion.md) and [a probe that logged in again](bugs/changing-probe.md) made the worst cases, and are fixed. [That first probe](first-probe.md) has since been cut to 7 round trips.
 
 ## All five faults
 

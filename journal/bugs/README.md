@@ -700,6 +700,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [postponed-beat](postponed-beat.md): A fill fails on a connection that its member has ended as idle
 - [prisma-strangers](prisma-strangers.md): Under Prisma, a session got another user's token
 - [proofless-guard](proofless-guard.md): A keeper with no proof kept its share, and half of the misses were refused
+- [forked-shares](forked-shares.md): At a promotion both keepers let go of their shares, and no miss was filled for a second
 - [Q204](Q204.md): Another table's writes emptied a partitioned table
 - [Q209](Q209.md): Two harmless migrations dropped every row
 - [R4](R4.md): Restarts beside an open transaction left a shard with no stream

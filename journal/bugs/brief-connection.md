@@ -26,4 +26,4 @@ A new run that keepers cannot reach still gives the needless alarm. They cannot 
 `TestARestartWhoseReplicasConnectOnlyBrieflyLosesNothing` failed in 26 of 100 seeds.
 
 ## What it may cost
-In turn on an idle machine, a quorum's failover lost 0.006, 0.002 and 0.010 s at 811cf404, and 0.018, 0.027 and 0.014 at 06c96068. This rule and [TKT5's](TKT5.md) are the suspects, and neither was timed alone there.
+In turn on an idle machine, a quorum's failover lost 0.006, 0.002 and 0.010 s at 811cf404, and 0.018, 0.027 and 0.014 at 06c96068. We suspected this rule and [TKT5's](TKT5.md), but the cause was [another](forked-shares.md).
