@@ -55,7 +55,7 @@ If the first gives up, a writer may thus wait up to 0.4 s longer. Every writer s
 We first dropped this after four runs, which had shown no gain. The gain is all in the tail.
 
 ## Dropped: a quicker pace
-Both are in 23e024f1, with tests.
+Both are in 558670b7, with tests.
 
 | Idea | Failover; start, s |
 | --- | --- |
