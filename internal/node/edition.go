@@ -137,7 +137,8 @@ func (n *node) compareEdition(now clock.Instant, theirs protocol.Edition) {
 		e.amongAt = now
 	}
 	outdated = outdated || now.Sub(e.amongAt) > staleSigns
-	if was := e.outdated.Swap(outdated); outdated && !was {
+	// A node that has left hears no other, and will never catch up.
+	if was := e.outdated.Swap(outdated); outdated && !was && !n.cluster.Gone() {
 		n.logger.Error("this node " + missedChange)
 	} else if was && !outdated {
 		n.logger.Info("this node has caught up with the cluster")

@@ -36,7 +36,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 | [Needless refusals, delays and refills](#needless-refusals-delays-and-refills) | 200 |
 | [Memory, connections and load on the database](#memory-connections-and-load-on-the-database) | 65 |
 | [Settings, marks and membership](#settings-marks-and-membership) | 45 |
-| [Misleading messages and docs](#misleading-messages-and-docs) | 53 |
+| [Misleading messages and docs](#misleading-messages-and-docs) | 54 |
 | [Tests and rigs](#tests-and-rigs) | 32 |
 
 ### Wrong answers, and gaps that could lead to one
@@ -968,6 +968,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [N63](N63.md): `doctor` missed an unlisted standby that follows a replica
 - [N507](N507.md): The manual's `COMMIT;` ended psycopg2's transactions
 - [N606](N606.md): The manual's write in one round trip got a token with no record
+- [noisy-stop](noisy-stop.md): Each orderly stop logged an error
 - [planned-identity](planned-identity.md): The plan's advice let a harmless migration stop a table's reads
 - [R401](R401.md): The manual's change of the nodes' role refused every read
 - [R609](R609.md): The manual had no way to restore a partition from before a move
