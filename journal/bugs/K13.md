@@ -61,7 +61,7 @@ We starved both tests again under the race detector, on two processors of a crow
 A trace of the fills showed that the locked table was held to its few tries. The other table's fills took up to 0.6 s, and some outlived their permits. In each of three failed reads that we followed, a fill had succeeded at least 0.1 s before the client gave up.
 We guessed that the keeper's repeated look at the parked misses took the time. Without the race detector that is about 13% of a node's, which is 6% to 8% of a processor, and no other part stood out. So it was left.
 
-`TestARunPassesThoughAGeneratorIsKeptWaitingForAProcessor` is the expected failure. It pauses a generator for a second, and needs no crowded machine.
+The second test later failed on an idle machine too. [Its cause was in part the client, and no test of answers now fails on lateness](CI-late-generator.md).
 
 ## A scout's test that timed out
 `TestAScoutReadsPastABacklogOfMoreKeysThanItLists` once timed out under load. Twelve copies on one processor, under the race detector, all did so: reading 210,000 keys took longer than the 30 s that a test waits.

@@ -619,6 +619,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [V303](V303.md): Reading a table as its owner refuses three commands
 - [V502](V502.md): A schema's change of owner locked its cached tables
 - [V506](V506.md): Concurrent indexes failed each other at serializable
+- [move-deadlock](move-deadlock.md): A move deadlocked with a migration of two tables
 - [V507](V507.md): A parallel restore of a cached partitioned table deadlocked
 - [V605](V605.md): A side copy was held after each restart, with no lasting remedy named
 - [V701](V701.md): A set-up failed if its role had no right to a column's type
@@ -1029,6 +1030,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [CI-probers](CI-probers.md): The tests of probes lost their sessions when they were slow
 - [CI-silent-successor](CI-silent-successor.md): A test had 2 s to kill a primary
 - [CI-spied-clock](CI-spied-clock.md): A test of the Node.js package took a fake node's reply for a read
+- [CI-late-generator](CI-late-generator.md): CI failed a test of answers because its generator was late
 - [CI-starved-zone](CI-starved-zone.md): A test lost a zone just as its cluster came out of a long stall
 - [empty-limit](empty-limit.md): A workload's limit with no value was dropped
 - [K11](K11.md): Fault tests that failed, and were left or eased
