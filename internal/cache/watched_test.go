@@ -66,7 +66,7 @@ func (r *rounds) next() []string {
 
 func TestARoundFindsARowThatChangedInPlaceAndAtTheSamePosition(t *testing.T) {
 	r := newRounds(t, 1<<20, []string{"t:1", "t:2"}, "aaa")
-	for quietRounds, row := range []string{"bbb", "ccc", "bbb", "aaa"} {
+	for quietRounds, row := range []string{"bbb", "ccc", "bbb", "aaa", "bbb", "ccc"} {
 		for range quietRounds {
 			if told := r.next(); len(told) > 0 {
 				t.Fatalf("with no change, a round told %q", told)
@@ -87,8 +87,9 @@ func BenchmarkRoundOfWatches(b *testing.B) {
 		keys[i] = fmt.Sprint("trips:", i)
 	}
 	r := newRounds(b, 800<<20, keys, row)
-	r.next()
-	r.next()
+	for range 5 {
+		r.next()
+	}
 	for b.Loop() {
 		for range writes {
 			r.Put(keys[rand.IntN(watches)], row)

@@ -98,6 +98,7 @@ func (p *partition) sweepMain(need int) {
 			return
 		}
 		r.setUsage(u.charged())
+		p.askForUse(at)
 	}
 	a.live -= size
 	p.move(at, a.push(size), size)

@@ -20,9 +20,10 @@ type Sighting struct {
 func (s *Sighting) Holds() bool { return s.changes != nil && s.changes.Load() == s.seen }
 
 // Sighting is that of an entry which GlimpseNext has found. It counts only if Held says so afterwards.
+// An entry that can earn more credit against eviction has none, so that its reader goes on counting uses.
 func (g *Glimpse) Sighting() Sighting {
 	counts := g.partition.changes.Load()
-	if counts == nil {
+	if counts == nil || !g.usage.hasAllCredit() {
 		return Sighting{}
 	}
 	count := &counts[g.tag]
@@ -41,6 +42,13 @@ func (s *Memory) AllowSightings() {
 		p.lock()
 		p.changes.CompareAndSwap(nil, new(changeCounts))
 		p.unlock()
+	}
+}
+
+// askForUse ends the sightings of an entry that has lost a credit, so that their holders look it up and earn it another.
+func (p *partition) askForUse(at offset) {
+	if p.changes.Load() != nil {
+		p.endSightings(p.hashAt(at).tag())
 	}
 }
 

@@ -13,6 +13,7 @@ func sight(s *Memory, key string) (sighting Sighting, row []byte) {
 	if !s.GlimpseNext(&batch, []byte(key), &g) {
 		return Sighting{}, nil
 	}
+	s.CountGlimpsed(&batch, &g)
 	return g.Sighting(), bytes.Clone(g.Row)
 }
 
@@ -52,4 +53,47 @@ func TestASightingHoldsOnlyWhileALookUpWouldFindTheSameEntry(t *testing.T) {
 	}
 	s.Close()
 	check()
+}
+
+func TestASightingEndsInTimeForAUseToPreventEviction(t *testing.T) {
+	s := NewSeeded(64<<10, 1)
+	s.AllowSightings()
+	row := bytes.Repeat([]byte("x"), 1000)
+	use := func(key string) {
+		ref, found := s.Peek([]byte(key))
+		if !found {
+			t.Fatalf("%s has been evicted", key)
+		}
+		ref.CountUse()
+		ref.Release()
+	}
+	put(s, "watched", Meta{}, row)
+	defer use("watched")
+	var sighting Sighting
+	for i := range 2000 {
+		if !sighting.Holds() {
+			sighting, _ = sight(s, "watched")
+		}
+		put(s, name(i), Meta{}, row)
+		use(name(i))
+	}
+	if evictions := s.Stats().Evictions; evictions < 1000 {
+		t.Errorf("only %d entries were evicted", evictions)
+	}
+}
+
+func TestASightingEndsWithItsEntryWhateverEvictionsPolicy(t *testing.T) {
+	s := NewSeeded(64<<10, 1)
+	s.AllowSightings()
+	put(s, "watched", Meta{}, []byte("row"))
+	var sighting Sighting
+	for range creditMask + 1 {
+		sighting, _ = sight(s, "watched")
+	}
+	ref, _ := s.Peek([]byte("watched"))
+	ref.Release()
+	before := sighting.Holds()
+	if ref.partition.evict(ref.at); !before || sighting.Holds() {
+		t.Errorf("it held before: %v, and after: %v", before, sighting.Holds())
+	}
 }

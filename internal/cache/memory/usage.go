@@ -33,6 +33,8 @@ func (u usage) wanted() bool    { return u&wantedBit != 0 }
 func (u usage) lastUsed() tick  { return tick(u >> tickShift) }
 func (u usage) hasCredit() bool { return u&creditMask != 0 }
 
+func (u usage) hasAllCredit() bool { return u&creditMask == creditMask }
+
 func (u usage) rank() rank {
 	if u.wanted() {
 		return wanted

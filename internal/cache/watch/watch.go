@@ -57,8 +57,8 @@ func (w *watch) read(now clock.Instant) cache.Read {
 }
 
 const (
-	// One round in lookUpEvery looks a watch's entry up although its sighting holds. That counts a use, which keeps the entry from eviction.
-	lookUpEvery = 4
+	// One round in lookUpEvery looks a watch's entry up although its sighting holds. That counts a use, which keeps the entry hot.
+	lookUpEvery = 16
 	// A watch is fetched from memory while so many before it are read.
 	watchesAhead = 8
 )
