@@ -157,3 +157,10 @@ A warm node took about 1.6 cores. So these machines need more generators, and th
 
 **The question.** Three fixes to how a restarted node holds its clients came after the only real restart, and starved generators blurred it. What does it cost now, and where does a loading node spend the 4 to 10 s that take 1.5 s on one machine?
 That gap showed only with twenty nodes, 192 members and the whole load.
+
+It cost 4.75 s: see [the restart](full-restart.md#on-twenty-machines).
+
+## With short first probes
+
+**The question.** A first probe now takes 11 round trips, and 7 after a promotion. Held writers poll less, keepers keep their shares through a promotion, and one survey reads many places.
+What do 21 failovers at once, and a restart of all nodes, cost with those? One busy shard on one machine cannot say.
