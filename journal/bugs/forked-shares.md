@@ -21,7 +21,7 @@ In one of those, 36 reads were refused.
 The rule of [proofless-guard](proofless-guard.md) waits until a keeper has had no proof for 1.9 s. It dated that by the newest proof, or by the keeper's start if there was none.
 
 ## Fix
-The wait also begins anew with each history.
+The wait also begins anew with each history. In four runs at scale 0.25 on a crowded machine, the longest wait of a miss was then 0.13 s.
 
 ## Test
 `TestAKeeperKeepsItsShareWhileItAwaitsTheFirstProofOfANewHistory` failed before. It also requires that the keeper gives way if only its partner gets proofs.
