@@ -42,7 +42,7 @@ No test notices a client that has become slow to send. `freshet bench` does.
 | Tests | Result |
 | --- | --- |
 | The bench's, before, with the race detector | 6 of 10 failed: five by lateness alone, and one by [a deadlock](move-deadlock.md). |
-| The bench's, after | All 12 passed, in both of two runs. |
+| The bench's, after | All 12 passed in each of three runs. In the third only the test's own process was frozen. |
 | `test/e2e`, with 72 stalls | One failed, on a refused read. |
 | 72 other packages: nearly all that use a real clock | Only `TestCommitsRecoverFromAStall` failed, with a stall about every 1.5 s. It shows a known bug, and the stalls spoiled all five of its tries. It is unchanged. |
 | `TestWritesAndReadsGoOnWhileAZoneIsLost`, 8 times, and the two tests of parallel restores, 12 times each, with the race detector | All passed, so their earlier causes remain likely and unproved. |
