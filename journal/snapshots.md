@@ -53,6 +53,8 @@ Under `acks: quorum` reads go on without the primary. A node that starts then ma
 With one or two of four simulated nodes restarted during the outage, 42 of 160 snapshots were refused, and none of 160 plain reads. That is open.
 Two unnamed logs could be taken for one after a new proof of each, but a restore could fall between the proofs. A name of the node's own would help only when one node has all the keys.
 
+A bypassed table has the look-ups' trouble, since each of its keys is a fill. So all three kinds of refusal need a new rule or a new kind of fill, and none has a small fix.
+
 ## Measured
 
 On one shared machine, over loopback, once each: two quorum shards, four nodes with two copies, and three applications. No snapshot was torn, and no snapshot or causal read was refused.

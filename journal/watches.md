@@ -41,7 +41,7 @@ I expected the node to be the limit. It was the client.
 
 The three parts of the first row were not measured apart. A process that stalls still hears late, and the bench counts that. Two runs of a million had one such violation each, in warm-up:
 one when the bench's own progress line was 0.7 s late, and one while it started a million goroutines within 4 s. Those queued for the lock that replies and ticks need, and now pass a door first.
-Both causes are inferred from the timing. A third was [shown later](bugs/watch-crowd.md).
+Both causes are inferred from the timing. A third was [shown later](bugs/watch-crowd.md), and the read lock and the yields of this table proved to be [two more](bugs/late-watchers.md).
 The bench's first million `context.WithTimeout`s also took a core in Go's timer heaps, so it arms only those that will fire.
 
 ## The feed's tick
@@ -72,11 +72,32 @@ The aims were half a core, 15 and 50 ms, and 3 s. No run here met them all with 
 leases of the surviving nodes still ended too. The cores include the feed and the keepers, which take about 0.2. The death raised origin reads in no run by more than 0.25% of the reads.
 `workloads/faults/watches.yaml` passed with two copies.
 
-A round takes 0.5 µs a watch here, half of it waiting for the row's bytes. Comparing an entry's positions would spare that, but needs a proof that no row ever changes in place.
-351,000 watches were charged 83 MB.
-
 With nothing watched, a hit adds one number to another, and a piece of feed loads one pointer. In five alternating runs of `BenchmarkBatchOfHits` and `BenchmarkApply`, the medians
 were 104 ns a hit before and 106 after (91 to 114, and 89 to 132), and 1,415 ns a change before and 1,352 after.
+
+## Half a core
+
+On an idle machine of 32 cores, the million took 0.66 to 0.70 cores a node. Rounds were 60% of that: 667,000 reads a second, each of an entry at a random place in memory.
+
+The rules of a hit take about 40 ns, and to read the watches in order takes 160 bytes each. So the roofline of a round is about 50 ns a watch, or 0.03 cores. A look-up cannot come near it:
+one prefetch of a record's first two lines took 140 ns, presumably to find its page under two levels of page tables. So a round had to do without look-ups.
+
+These are from `BenchmarkRoundOfWatches`, with priority on a machine at a load average of 85 to 195, in three alternating runs. Rounds took 419 to 515 ns before.
+
+| Change | ns a watch |
+|---|---|
+| Prefetch the watches and their keys | 409, 441, 483: no gain |
+| Also: count each partition's writes, and read no row whose count is the same (75d103e2, dropped) | 226, 227, 237 |
+| In place of that: keep the entry's `Meta` as a *sighting*, and look it up in one round of 4 | 158, 186, 189 |
+| **In one round of 16, or when eviction passes it** | 79, 90, 107 |
+
+A sighting is judged by the same rules as a hit, and holds while a count of changes stays the same. Keys share 1,024 counts a partition, which only `Update` and removal raise, so it needs no argument about positions.
+A node with no watches has no counts. Look-ups now serve only to count uses. A watched entry would have had less credit against eviction than before, as a test showed, so a sighting is given only of an entry with all its credit, and ends when that loses one.
+
+On the idle machine, with 20 s measured and a death at 14 s, the third row took a node from 0.70, 0.72 and 0.70 cores to 0.58, 0.55 and 0.55. Wake-ups had a p50 of 10 ms on both sides, and a p99 of 49 to 56 ms before and 43 to 56 after.
+The last row is not yet measured there. The crowded machine gave 0.40 for both rows, and 0.44 to 0.55 before, but its runs fell behind and do not compare. What remains is mostly not the watches': the feed and probes at a tick of 10 ms, the system calls of replies, and collections of the watches' heap.
+
+A watch is now charged 272 bytes and its key, where it was 224, so a node has room for a sixth fewer. While writes reach most counts between two rounds, which should take about 100,000 a second on this node, a round costs what it did.
 
 ## Left out
 

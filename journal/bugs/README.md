@@ -912,7 +912,8 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [forgotten-home](forgotten-home.md): After a power cut, over 16 nodes took their own slots for another cluster's
 - [J203](J203.md): A mark ended when its member restarted
 - [J212](J212.md): A reload took a certificate that nobody trusted
-- [late-watchers](late-watchers.md): A few of a million watchers were told late (open)
+- [late-watchers](late-watchers.md): A few of a million watchers were told late (partly open)
+- [watch-suspend](watch-suspend.md): A watch passed for current after a suspend
 - [N39](N39.md): After etcd had been restored, an unedited file undid a change
 - [N40](N40.md): A keeper without etcd imposed its old `tables` on the other nodes
 - [N50](N50.md): Removing one member ended another's mark
