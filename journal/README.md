@@ -130,6 +130,7 @@ ones are in [docs/performance.md](../docs/performance.md).
 | [many-seeds](many-seeds.md) | What did a long search of new seeds find? |
 | [random-histories](random-histories.md) | How is the stream checked against real servers, with no model? |
 | [soak-and-audit](soak-and-audit.md) | What did long runs and outside checks on real servers find? |
+| [outside-check](outside-check.md) | Does a record of what clients send and get keep each promise of 0.6? |
 | [scale](scale.md) | What happens on separate machines, up to Tramline's real size? |
 | [real-size](real-size.md) | Do groups and local reads carry that size, through a lost zone? |
 | [ten-times](ten-times.md) | What would ten times that need, and what gives way first? |
