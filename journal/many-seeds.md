@@ -108,3 +108,21 @@ Seeds from 21,000,000 up followed main from e1e8f7cc to f5228dbe, with [clean st
 | 1 | An older look-up, 21005153 | Fixed: [older-list](bugs/older-list.md) |
 | 26 | False `LOST` | Not traced: [false-lost](bugs/false-lost.md) |
 | 4 | A healthy replica is taken for one with lost log | They resemble [accused-replica](bugs/accused-replica.md). |
+
+## After snapshots, watches and overlays
+Each random scenario ran with and without tickets, now including those of snapshots, watches and overlays. The aim was 200,000 histories of each kind. **That was missed:** the search had only the idle time of a machine whose load average was 90 to 200.
+
+| Code | Seeds from | Histories in the plain mix | With `-tickets only` |
+| --- | --- | --- | --- |
+| d043d1c0 | 910,000,000 | 25,200 | 19,780 |
+| With the fixes below, and the model of 8994797d | 910,001,000 | 34,800 | 25,800 |
+
+| Failures | Kind | Cause |
+| --- | --- | --- |
+| 1 | Stale, 910000238 | The product's. Fixed: [moved-prepared](bugs/moved-prepared.md) |
+| 3 | A ticket stays in its token, 910000052 (twice) and 910000267 | The judge's. It read only the ticket's own key, a list that was too long, and that error brings no token. It now draws any key instead. |
+| 2 | Reads stay refused, 910000282 and 910001342 | With no interlock, two servers answer as primaries of one timeline: [accused-replica](bugs/accused-replica.md), which is open. |
+
+The model is kinder than PostgreSQL in one way: `COMMIT PREPARED` of a transaction with a ticket waits for the new primary's admission. So the stale read needed a seed with the interlock off, while real servers show it with the interlock on.
+8994797d removes that wait, and the second row above ran with it. It was taken back because a directed history in `TestTheInterlock` could then not promote its unlisted member in one seed, and several others promote such members too.
+They must first wait for prepared transactions to end, which that commit does for only the one.

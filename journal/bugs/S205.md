@@ -24,3 +24,4 @@ Of those, 53% left a node that was silent or shunned, 24% a full window, 14% wer
 A node that waits for a processor uses little of one, so the script takes it to have room. Nothing was changed.
 
 At d043d1c0, with a load average of about 200 on 32 cores, 15%, 51%, 54% and 56% left, and with release 0.5 61%, 46% and 52%. With the script's processes at real-time priority under the same load, 33% and 0% did.
+At b76e2b2a, 82% left at a load average of about 100, and 1%, 1% and 0% at 9 to 16.
