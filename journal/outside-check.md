@@ -53,7 +53,7 @@ Those include 63,252 snapshots, 35,986 rows of watches and 54,683 tickets shown 
 Twenty-one earlier runs of that day's commits had no wrong answer either, but five broke rules on availability, at load averages of 150 to 200.
 Two plain upgrades refused 429 and 7,317 reads, and in the others at most 20 reads were refused after the faults had ended, and at most 20 overran their time-out.
 In the first upgrade the refusals began after the last step, as writes that do not touch Freshet also fell by 40%. Linux shares processors among sessions, and each PostgreSQL backend is one, while the nodes and the recorder shared a single one with all other work.
-The runs above give each its own, and nothing else changed in the checker. That points to starvation, but does not prove it.
+The runs above give each its own. The checker is otherwise the same, though the commit is later. That points to starvation, but does not prove it.
 
 ## Findings
 
@@ -64,4 +64,4 @@ The runs above give each its own, and nothing else changed in the checker. That 
 ## Wrong guesses
 
 Six alarms were the checker's own. It took a ticket's prefix for no shard's, let a ticket lower another floor, and did not expect `LOST` within a multi-get that began with no token.
-It dated a watch's event by its arrival and not its lease, blamed a write on the earlier of a member's two failovers, and took an absent row for one discarded history's when it fitted two. Each record passed once the rule was corrected.
+It dated a watch's event by its arrival and not its lease, blamed a write on the earlier of a member's two failovers, and took an absent row for one discarded history's when it fitted two. Those rules were corrected.
