@@ -50,6 +50,7 @@ These still hold. Others went to the files of their bugs, to [patroni.md](patron
 - A cluster's number changes if etcd loses its keys while all nodes are stopped, or a single node restarts with another first URL.
 - The HTTP port takes 16 KiB of headers and 64 KiB of body, sent within 5 s. Past 1,024 connections, new ones wait.
 - The peer port allows 3 s to authenticate, 1,024 handshakes and 48 MiB of unsent messages. Past those it closes the connection.
+- A configuration file may have 4 MiB.
 - A command's HTTP request gets 400 if it is wrong, and 401 or 403 for a wrong secret.
 - Under Kubernetes, `kill -HUP 1` in each pod takes a renewed certificate with no restart, once the pod has the files.
 
