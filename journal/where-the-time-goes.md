@@ -164,3 +164,8 @@ It cost 4.75 s: see [the restart](full-restart.md#on-twenty-machines).
 
 **The question.** A first probe now takes 11 round trips, and 7 after a promotion. Held writers poll less, keepers keep their shares through a promotion, and one survey reads many places.
 What do 21 failovers at once, and a restart of all nodes, cost with those? One busy shard on one machine cannot say.
+
+One run each of 5fde226b, with no violation. The zone's run ended 55 s after warm-up, before all of the old primaries had been rewound. **The zone's loss refused 0.94%,** against 1.2 to 3.4% before, on other machines.
+Three quarters of that was in six shards, on three machines that had each become primary of two and had no idle time. The worst two took no write for 12 s, since their replica needed 8 s to follow the promotion.
+
+The restart refused 4.5 s: see [its causes](full-restart.md#on-twenty-machines).

@@ -23,3 +23,7 @@ Under one migration after another, a move gives up within 20 s, and says to call
 
 ## Test
 `TestAMoveWaitsForAMigrationOfTwoTablesInEitherOrder` deadlocks without the fix.
+
+## Left
+A tester found one case that the fix makes worse, on PostgreSQL 16 only. If the calling transaction has already written two cached tables, and a migration is queued on each, the call tries for 10 s and fails, where it took 44 ms before.
+Probably that release's `NOWAIT` does not pass a queued waiter. The manual asks for each call in a transaction of its own, where this cannot happen.
