@@ -111,9 +111,22 @@ A second run, of d043d1c0 with thirty generators, refused **4.75 s**. So the fix
 | To 2 | Keepers logged in, and streams started after 1.4 s. | 2.7, with the outage |
 | 2 to 7 | The median shard caught up after 5 s, and the first after 2 to 3. The load followed within about 1 s. | 2.0 |
 
-The catch-up was long because a keeper surveyed the nodes' places one at a time, each with a login, in the order of their questions. It began its scout anew for each earlier place, so 128 keepers opened 269.
+The catch-up was long because a keeper surveyed the nodes' places one at a time, each with a login, in the order of their questions. It began its scout anew for each earlier place, so 128 keepers opened 245.
 One survey now reads all places within 4 MB, and the earliest goes first. On one machine, where a login is quick and twelve nodes have few places, that changed nothing:
 the median catch-up was 0.72, 0.61 and 0.87 s before, and 0.90, 0.81 and 0.72 after, at a load average of 140 to 170.
 
 Two nodes on starved machines took 6.8 and 9.3 s to save, against 3.7 for the median, and all waited for them. An eighth of the rows had then changed. To give up on such nodes would bring that to a fourteenth, by sums, and was not built: most of those rows are refilled while the load lasts anyway.
 Sixteen nodes did not save one shard, whose streams were seconds late on a starved machine. The log did not say why, and now does.
+
+A third run, of 5fde226b with the joint survey and [short first probes](first-probe.md), refused **4.5 s**. Its machines were others, so small differences mean nothing.
+
+| | d043d1c0 | 5fde226b |
+| --- | --- | --- |
+| Scouts opened by 128 keepers | 245 | 161 |
+| Caught up after: a tenth of the shards; half; nine tenths, s | 3.5; 5.4; 9.2 | 2.4; 4.5; 6.3 |
+| Loaded after, s | 3.9; 6.5; 11.0 | 3.8; 6.5; 8.8 |
+
+**The wall then moved to the nodes' processors.** In two profiles a node got about 4.4 of its 8 cores, and the load only 22% of those. Most of the rest went to reads that missed, and to their fills.
+To hold clients back for longer would speed the load up, but every read that is held for over a second is refused anyway.
+
+So on such machines the target is out of this design's reach: a process's exit and start, a login, a probe and a stream's start take 2 s before any row can count. Only a roll avoids that, and operators can already restart nodes one at a time.
