@@ -22,7 +22,7 @@ func main() {
 	defer stop()
 	root := roundsCommand()
 	root.SilenceUsage, root.SilenceErrors, root.CompletionOptions.DisableDefaultCmd = true, true, true
-	root.AddCommand(runCommand(), tableCommand(), plotCommand(), &cobra.Command{
+	root.AddCommand(runCommand(), tableCommand(), plotCommand(), timelineCommand(), &cobra.Command{
 		Use: "updater SERVER ADDR,... URL...", Hidden: true, Args: cobra.MinimumNArgs(3),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			servers := pool.Options{Addrs: strings.Split(args[1], ","), Dial: deployment.Servers[args[0]].Dial}

@@ -19,6 +19,8 @@ const (
 	plotWidth, panelHeight = 720, 230
 	// The margins of a panel hold its title, its legend and its axes.
 	left, right, top, bottom = 52, 16, 66, 36
+
+	blue, orange = "#0072b2", "#d55e00"
 )
 
 func plotCommand() *cobra.Command {
@@ -82,9 +84,17 @@ func plot(out io.Writer, all runs) error {
 	if height == 0 {
 		return errors.New("give runs of Freshet and of a baseline on the same workload with faults")
 	}
+	return writeSVG(out, height, body.String())
+}
+
+func writeSVG(out io.Writer, height int, body string) error {
 	_, err := fmt.Fprintf(out, "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 %d %d' font-family='sans-serif' font-size='12' fill='#333'>\n"+
-		"<rect width='100%%' height='100%%' fill='white'/>\n%s</svg>\n", plotWidth, height, &body)
+		"<rect width='100%%' height='100%%' fill='white'/>\n%s</svg>\n", plotWidth, height, body)
 	return err
+}
+
+func writeText(out io.Writer, x, y float64, attributes, content string) {
+	fmt.Fprintf(out, "<text x='%.1f' y='%.1f' %s>%s</text>\n", x, y, attributes, html.EscapeString(content))
 }
 
 // roundUp returns the first of 1, 2, 5, 10, 20... that is at least x.
@@ -97,9 +107,7 @@ func roundUp(x float64) float64 {
 
 func panel(ours, theirs *outcome) string {
 	var b strings.Builder
-	text := func(x, y float64, attributes, content string) {
-		fmt.Fprintf(&b, "<text x='%.1f' y='%.1f' %s>%s</text>\n", x, y, attributes, html.EscapeString(content))
-	}
+	text := func(x, y float64, attributes, content string) { writeText(&b, x, y, attributes, content) }
 	peak := roundUp(slices.Max(slices.Concat(latePercent(ours), latePercent(theirs))))
 	x := func(second float64) float64 { return left + second/seconds(ours)*(plotWidth-left-right) }
 	y := func(percent float64) float64 { return panelHeight - bottom - percent/peak*(panelHeight-top-bottom) }
@@ -118,7 +126,7 @@ func panel(ours, theirs *outcome) string {
 		text(at+4, top-6, "", f.String())
 	}
 	for i, o := range []*outcome{theirs, ours} {
-		colour := []string{"#d55e00", "#0072b2"}[i]
+		colour := []string{orange, blue}[i]
 		fmt.Fprintf(&b, "<path fill='none' stroke='%s' stroke-width='2' d='M%d %.1f", colour, left, y(0))
 		for second, percent := range latePercent(o) {
 			fmt.Fprintf(&b, "V%.1fH%.1f", y(percent), x(float64(second+1)))
