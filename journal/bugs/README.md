@@ -239,6 +239,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [UN2](UN2.md): Restarted nodes passed over a seized shard's write just after its removal
 - [undoing-mark](undoing-mark.md): A mark brings a deposed primary back, though a later one has been promoted
 - [unflushed-fill](unflushed-fill.md): A fill of a commit that a crash discarded is served
+- [unlisted-prepared](unlisted-prepared.md): A prepared commit on a promoted server that keepers do not await is missed
 - [unproved-successor](unproved-successor.md): `rollout.GetOn` read a deposed primary while its successor was down
 - [unsatisfied-list](unsatisfied-list.md): Under `*` or a weak default, a row was served that no standby had
 - [unseen-restore](unseen-restore.md): Replicas vouched for log that a restore out of the keepers' sight had discarded
