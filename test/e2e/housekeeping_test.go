@@ -43,47 +43,51 @@ func TestWithoutScoutsADeposedPrimarysHousekeepingStopsNoRead(t *testing.T) {
 
 func TestADeposedPrimaryStopsReadsByAWriteAndNotByItsHousekeeping(t *testing.T) {
 	variants(t, map[string]bool{"a write": true, "an automatic ANALYZE": false}, func(t *testing.T, writes bool) {
-		c, old := deposeAndWake(t, async)
-		s := c.shards[0]
-		c.neverRefuses("trips:1", tripRow(1, 1))
-		if writes {
+		undisturbed(t, func(t *testing.T, neverRefuses refusalCheck) {
+			c, old := deposeAndWake(t, async)
+			s := c.shards[0]
+			neverRefuses(c, "trips:1", tripRow(1, 1))
+			if writes {
+				pgtest.Exec(t, old, "UPDATE trips SET rev = 2 WHERE id = 1")
+				c.withholds("trips:1", "second primary")
+				return
+			}
+			s.set(old, "autovacuum", "on")
+			s.await(old, "SELECT last_autoanalyze IS NOT NULL FROM pg_stat_user_tables WHERE relname = 'trips'")
+			pgtest.Exec(t, old, "BEGIN; UPDATE trips SET rev = 2; ROLLBACK; CHECKPOINT")
+			neverRefuses(c, "trips:1", tripRow(1, 1))
 			pgtest.Exec(t, old, "UPDATE trips SET rev = 2 WHERE id = 1")
 			c.withholds("trips:1", "second primary")
-			return
-		}
-		s.set(old, "autovacuum", "on")
-		s.await(old, "SELECT last_autoanalyze IS NOT NULL FROM pg_stat_user_tables WHERE relname = 'trips'")
-		pgtest.Exec(t, old, "BEGIN; UPDATE trips SET rev = 2; ROLLBACK; CHECKPOINT")
-		c.neverRefuses("trips:1", tripRow(1, 1))
-		pgtest.Exec(t, old, "UPDATE trips SET rev = 2 WHERE id = 1")
-		c.withholds("trips:1", "second primary")
+		})
 	})
 }
 
 func TestAWokenPrimaryStopsOnlyTheKeysOfItsEarlierWrites(t *testing.T) {
 	t.Parallel()
-	c := prepare(t, async)
-	s := c.sealed(async.nodes)
-	old := s.Primary()
-	for _, replica := range s.Replicas() {
-		s.redirect(replica, nil)
-		s.await(replica, "SELECT NOT EXISTS (SELECT FROM pg_stat_wal_receiver)")
-	}
-	s.setRev(2, 1)
-	old.Pause()
-	check(t, s.Promote(t.Context(), s.Members[1]))
-	c.writeOnceAdmitted(s.Primary().DSN, 1)
-	c.follows("trips:1", tripRow(1, 1))
+	undisturbed(t, func(t *testing.T, neverRefuses refusalCheck) {
+		c := prepare(t, async)
+		s := c.sealed(async.nodes)
+		old := s.Primary()
+		for _, replica := range s.Replicas() {
+			s.redirect(replica, nil)
+			s.await(replica, "SELECT NOT EXISTS (SELECT FROM pg_stat_wal_receiver)")
+		}
+		s.setRev(2, 1)
+		old.Pause()
+		check(t, s.Promote(t.Context(), s.Members[1]))
+		c.writeOnceAdmitted(s.Primary().DSN, 1)
+		c.follows("trips:1", tripRow(1, 1))
 
-	old.Resume()
-	c.awaitProbed(old)
-	c.withholds("trips:2", "a write to this key")
-	c.neverRefuses("trips:1", tripRow(1, 1))
-	c.reads(c.client.GetStrict, "trips:3", tripRow(3, 0))
-	c.withholds("trips:2", "a write to this key")
+		old.Resume()
+		c.awaitProbed(old)
+		c.withholds("trips:2", "a write to this key")
+		neverRefuses(c, "trips:1", tripRow(1, 1))
+		c.reads(c.client.GetStrict, "trips:3", tripRow(3, 0))
+		c.withholds("trips:2", "a write to this key")
 
-	pgtest.Exec(t, old, "UPDATE trips SET rev = 2 WHERE id = 2")
-	c.withholds("trips:1", "second primary")
+		pgtest.Exec(t, old, "UPDATE trips SET rev = 2 WHERE id = 2")
+		c.withholds("trips:1", "second primary")
+	})
 }
 
 // firstRefusal makes strict reads for as long as the bound, and returns nil if all are answered.

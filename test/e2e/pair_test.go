@@ -40,14 +40,16 @@ func TestWithoutScoutsReadsGoOnWhileTheOnlySynchronousReplicaIsDown(t *testing.T
 
 func TestMissesGoOnAtOnceWhenTheOnlyReplicaIsLostWithNoCommitWaiting(t *testing.T) {
 	t.Parallel()
-	c := prepare(t, layout{store: pgtest.Options{Replicas: 1}})
-	s := c.sealed(3)
-	c.warm("trips:1")
-	s.Members[1].Kill()
-	s.exec("BEGIN; UPDATE trips SET rev = 1 WHERE id = 3; ROLLBACK")
-	s.exec("SELECT pg_sleep(3)") // The proofs from before the loss must have run out.
-	c.follows("trips:1", tripRow(1, 0))
-	c.neverRefuses("trips:2", tripRow(2, 0))
+	undisturbed(t, func(t *testing.T, neverRefuses refusalCheck) {
+		c := prepare(t, layout{store: pgtest.Options{Replicas: 1}})
+		s := c.sealed(3)
+		c.warm("trips:1")
+		s.Members[1].Kill()
+		s.exec("BEGIN; UPDATE trips SET rev = 1 WHERE id = 3; ROLLBACK")
+		s.exec("SELECT pg_sleep(3)") // The proofs from before the loss must have run out.
+		c.follows("trips:1", tripRow(1, 0))
+		neverRefuses(c, "trips:2", tripRow(2, 0))
+	})
 }
 
 func TestAReaderOfAnUntouchedRowLosesNothingWithLogThatNoReplicaHad(t *testing.T) {

@@ -28,26 +28,28 @@ func TestNoStrictReadIsRefusedWhenALoneServersPasswordChanges(t *testing.T) {
 
 func TestNoReadIsRefusedBetweenTheReloadsThatBringARoleWithItsOwnPassword(t *testing.T) {
 	t.Parallel()
-	c := prepare(t, solo)
-	s := c.shards[0]
-	logInAs := func(login string) { s.listed[0].url = strings.Replace(s.Primary().TierURL, "freshet@", login+"@", 1) }
-	s.exec("ALTER ROLE freshet PASSWORD 'old'; CREATE ROLE heir LOGIN REPLICATION PASSWORD 'new'")
-	demandPasswords(t, s)
-	logInAs("freshet:old")
-	c.start(3)
-	c.awaitFresh()
-	logInAs("heir:new")
-	c.setUp(s)
+	undisturbed(t, func(t *testing.T, neverRefuses refusalCheck) {
+		c := prepare(t, solo)
+		s := c.shards[0]
+		logInAs := func(login string) { s.listed[0].url = strings.Replace(s.Primary().TierURL, "freshet@", login+"@", 1) }
+		s.exec("ALTER ROLE freshet PASSWORD 'old'; CREATE ROLE heir LOGIN REPLICATION PASSWORD 'new'")
+		demandPasswords(t, s)
+		logInAs("freshet:old")
+		c.start(3)
+		c.awaitFresh()
+		logInAs("heir:new")
+		c.setUp(s)
 
-	for i, n := range c.nodes {
-		c.configure(n)
-		eventually(t, func() error {
-			out, err := c.attempt(n, "reload")
-			return complain(err == nil, "%s: %v", out, err)
-		})
-		for id := 10 * i; id < 10*i+3 && i < len(c.nodes)-1; id++ {
-			c.neverRefuses(tripKey(id), tripRow(id, 0))
+		for i, n := range c.nodes {
+			c.configure(n)
+			eventually(t, func() error {
+				out, err := c.attempt(n, "reload")
+				return complain(err == nil, "%s: %v", out, err)
+			})
+			for id := 10 * i; id < 10*i+3 && i < len(c.nodes)-1; id++ {
+				neverRefuses(c, tripKey(id), tripRow(id, 0))
+			}
 		}
-	}
-	c.follows("trips:100", tripRow(100, 0))
+		c.follows("trips:100", tripRow(100, 0))
+	})
 }

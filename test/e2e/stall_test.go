@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"fmt"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/freshet/freshet/internal/lab/bench/stall"
@@ -29,16 +31,32 @@ func machineStalled() bool {
 	})
 }
 
-// neverRefuses fails if a strict read is refused within the bound. If the machine has stalled, the bound begins again.
-func (c *tier) neverRefuses(key, want string) {
-	c.Helper()
-	eventually(c.T, func() error {
-		refusal := c.firstRefusal(key, want)
-		if refusal != nil && !machineStalled() {
-			c.Fatal(refusal)
-		} else if refusal != nil {
-			c.Logf("after a stall of this machine: %v", refusal)
+// refusalCheck fails the test if a strict read is refused within the bound, unless a stall can explain that.
+type refusalCheck func(c *tier, key, want string)
+
+// undisturbed passes only if the scenario runs through with no refusal. A refusal after a stall proves nothing either way:
+// that try goes on for the sake of its other checks, and then the scenario starts anew. Any other failure ends the test.
+func undisturbed(t *testing.T, scenario func(*testing.T, refusalCheck)) {
+	t.Helper()
+	const tries = 3
+	for try := 1; try <= tries; try++ {
+		disturbed := false
+		neverRefuses := func(c *tier, key, want string) {
+			c.Helper()
+			eventually(c.T, func() error {
+				refusal := c.firstRefusal(key, want)
+				if refusal != nil && !machineStalled() {
+					c.Fatal(refusal)
+				} else if refusal != nil {
+					c.Logf("after a stall of this machine: %v", refusal)
+					disturbed = true
+				}
+				return refusal
+			})
 		}
-		return refusal
-	})
+		if !t.Run(fmt.Sprint("try ", try), func(t *testing.T) { scenario(t, neverRefuses) }) || !disturbed {
+			return
+		}
+	}
+	t.Skipf("no verdict: in each of %d tries, a read was refused after a stall of this machine", tries)
 }
