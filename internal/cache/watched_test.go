@@ -9,10 +9,15 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/cache/watch"
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/model/watching"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // rounds is one set of watches on real entries, of whose changes no feed tells.
@@ -23,13 +28,26 @@ type rounds struct {
 	calls   uint64
 	waiting bool
 	told    []string
+	spoil   func(*fresh.View)
+}
+
+// hitsOnly refuses the reads that would wait.
+type hitsOnly struct{ *cache.Cache }
+
+const noHit = "no hit"
+
+func (h hitsOnly) Try(r *cache.Read, answer *cache.Answer) bool {
+	if !h.Cache.Try(r, answer) {
+		answer.Status, answer.Reason = read.Refused, noHit
+	}
+	return true
 }
 
 func newRounds(tb testing.TB, bytes int64, keys []string, row string) *rounds {
 	entries := memory.New(bytes)
 	tb.Cleanup(entries.Close)
 	r := &rounds{Proven: cache.NewProven(entries, keys...), now: clock.Instant(time.Hour)}
-	r.hub = watch.New(watch.Options{Cache: r.Cache, Wake: func() {}, Bytes: 1 << 30})
+	r.hub = watch.New(watch.Options{Cache: r.Cache, Reader: hitsOnly{r.Cache}, Wake: func() {}, Bytes: 1 << 30})
 	var watches []watching.Entry
 	for i, key := range keys {
 		r.Put(key, row)
@@ -55,7 +73,7 @@ func (r *rounds) call(entries []watching.Entry) {
 // next makes one round, and returns the texts of its events.
 func (r *rounds) next() []string {
 	r.now, r.told = r.now.Add(watching.LongestWait), nil
-	r.Prove(r.now)
+	r.Prove(r.now, r.spoil)
 	for r.hub.Step(r.now) <= r.now || !r.waiting {
 		if !r.waiting {
 			r.call(nil)
@@ -76,6 +94,37 @@ func TestARoundFindsARowThatChangedInPlaceAndAtTheSamePosition(t *testing.T) {
 		if told := r.next(); !slices.Equal(told, []string{row}) {
 			t.Fatalf("after %d quiet rounds and a change to %q, a round told %q", quietRounds, row, told)
 		}
+	}
+}
+
+// A round does not look up an entry that it has seen unchanged, but the entry may have ceased to count.
+func TestTheNextRoundUncoversAWatchWhoseEntryNoLongerCounts(t *testing.T) {
+	view := func(spoil func(*fresh.View)) func(*rounds) { return func(r *rounds) { r.spoil = spoil } }
+	layout := func(change func(*fresh.Layout)) func(*rounds) { return func(r *rounds) { r.Rearrange(change) } }
+	for name, event := range map[string]func(*rounds){
+		"it is removed":           func(r *rounds) { r.Remove("t:1") },
+		"its proof is old":        view(func(v *fresh.View) { v.Horizon = v.Horizon.Add(-protocol.Usable) }),
+		"its shard is dropped":    view(func(v *fresh.View) { v.Cutoff.Since = 100 }),
+		"its timeline is dropped": view(func(v *fresh.View) { v.History.Timeline = 2 }),
+		"its slot is given up":    layout(func(l *fresh.Layout) { l.Hold(keyspace.SlotSet{}) }),
+		"its bucket moves away": layout(func(l *fresh.Layout) {
+			l.Learn(0, protocol.Facts{Ownership: &origin.Ownership{Epoch: 2, Claims: []origin.Claim{{Bucket: 0, Epoch: 2}}}})
+		}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			for quietRounds := range 20 {
+				r := newRounds(t, 1<<20, []string{"t:1"}, "row")
+				for range quietRounds {
+					if told := r.next(); len(told) > 0 {
+						t.Fatalf("with no change, a round told %q", told)
+					}
+				}
+				event(r)
+				if told := r.next(); len(told) != 1 || told[0] == "row" {
+					t.Fatalf("after %d quiet rounds, the next told %q", quietRounds, told)
+				}
+			}
+		})
 	}
 }
 
