@@ -31,7 +31,8 @@ Each row is one run, or two, at a load average of 65 to 115:
 We did not build the generators without the race detector, which would hide the client's races. We did not give the test more sessions, since few sessions meet more often.
 
 ## Cost
-No test notices a client that has become slow to send. `freshet bench` does.
+No test fails on a client that has become slow to send. `freshet bench` does.
+With a sleep of 10 ms in `Session.Begin`, two tests passed though over 99% of their reads had no time left. A test is now skipped if its run is late and over half of the reads went unanswered.
 
 ## Test
 `TestARunIsLateOnceOverOneCallInAHundredIs` and `TestLatenessHidesNoOtherFailure` use no clock. `TestARunWhoseGeneratorIsPausedIsLateAndNoWorse` pauses a real generator for a second.
@@ -50,9 +51,12 @@ No test notices a client that has become slow to send. `freshet bench` does.
 After a stall of half a second a shard can be without a guard, and then refuses misses. The tests that allow no refusal now ask again if their own process was held up for 0.3 s in the last 12 s.
 With no such stall the first refusal fails them, and a wrong row always does.
 
+Asking again could hide a bug. With [P203](P203.md)'s 10 s of refusals put back, and only the test's own process stalled, the test passed.
+So such a try no longer counts: the scenario starts anew, and only a try with no refusal passes. After three spoiled tries the test is skipped, and says why.
+
 The only test that compared two times, that of [P10](P10.md), now counts fills.
 
 ## Still open
 - A session with up to 32 pending tickets and several reads under way still spends about 0.2 ms on each answer, since each merges all of its layers anew.
-- In a pair that had lost its replica, misses were refused for 7 s after one such stall, until the other keeper closed its stream. It seems that the guard had gone to the keeper with no scout. That is not traced.
+- In a pair that has just lost its replica, one such stall can [leave misses refused for seconds](guard-without-scout.md).
 - A stall in one node's process alone is not seen by the tests, and can still fail one that allows no refusal.

@@ -697,6 +697,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [P11](P11.md): A join while etcd was split stopped reads
 - [P202](P202.md): A quorum of two served no miss once a member was lost
 - [P203](P203.md): With its only synchronous replica down, a shard serves no miss (open without scouts)
+- [guard-without-scout](guard-without-scout.md): Just after a pair loses its replica, a keeper that cannot fill may become the guard (open)
 - [P208](P208.md): An old primary that merely started again stopped all reads
 - [pending-list](pending-list.md): A quorum was believed before commits waited for it
 - [postponed-beat](postponed-beat.md): A fill fails on a connection that its member has ended as idle

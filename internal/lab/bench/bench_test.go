@@ -72,7 +72,16 @@ func run(t *testing.T, l bench.Local) *report.Result {
 	if err != nil {
 		t.Fatal(err)
 	}
+	skipIfSwamped(t, result)
 	return result
+}
+
+// skipIfSwamped keeps a test from passing on a run so late that most reads had no time left. It cannot tell a slow client from a slow machine.
+// The test's own checks come first, and can still fail it.
+func skipIfSwamped(t *testing.T, result *report.Result) {
+	if result.Verdict == report.Late && result.Refused > 0.5 {
+		t.Cleanup(func() { t.Skipf("no verdict, since the client or this machine is too slow:\n%s", result) })
+	}
 }
 
 // failed is the opposite of Pass, but for a run whose only failure is that this machine did not keep time.
@@ -264,5 +273,6 @@ func runApart(t *testing.T, stall time.Duration) *report.Result {
 	if err != nil {
 		t.Fatal(err)
 	}
+	skipIfSwamped(t, result)
 	return result
 }
