@@ -104,7 +104,7 @@ func TestTheNextRoundUncoversAWatchWhoseEntryNoLongerCounts(t *testing.T) {
 	for name, event := range map[string]func(*rounds){
 		"it is removed":           func(r *rounds) { r.Remove("t:1") },
 		"its proof is old":        view(func(v *fresh.View) { v.Horizon = v.Horizon.Add(-protocol.Usable) }),
-		"its shard is dropped":    view(func(v *fresh.View) { v.Cutoff.Since = 100 }),
+		"its shard is dropped":    view(func(v *fresh.View) { v.Since = 100 }),
 		"its timeline is dropped": view(func(v *fresh.View) { v.History.Timeline = 2 }),
 		"its slot is given up":    layout(func(l *fresh.Layout) { l.Hold(keyspace.SlotSet{}) }),
 		"its bucket moves away": layout(func(l *fresh.Layout) {
