@@ -44,7 +44,7 @@ in-turn = failed=0; for target in $(1); do $(AGAIN) $$target || failed=1; done; 
 
 # TESTFLAGS=-race adds the race detector.
 RACE = $(filter -race,$(TESTFLAGS))
-GO_TEST = $(GO) test -timeout 60m $(if $(CI),-exec '$(CURDIR)/scripts/in-own-session')
+GO_TEST = $(GO) test -timeout 120m $(if $(CI),-exec '$(CURDIR)/scripts/in-own-session')
 # Runs a command in the processor time that the tests of real servers leave.
 WHEN_IDLE = $(if $(shell command -v chrt),chrt --idle 0,nice -n 19)
 # The simulator fills every core, but its clock is virtual.

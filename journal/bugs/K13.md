@@ -67,6 +67,11 @@ The second test later failed on an idle machine too. [Its cause was in part the 
 `TestAScoutReadsPastABacklogOfMoreKeysThanItLists` once timed out under load. Twelve copies on one processor, under the race detector, all did so: reading 210,000 keys took longer than the 30 s that a test waits.
 Half of those rows only filled the last 8 MB of log, which a scout does not sum up. Padding does that now, and all twelve pass with the same wait and the same check.
 
+## Fills that went to every holder
+On two cores, `TestARowThatSomeNodeHoldsIsNotReadAgain` found 992 entries for 300 rows, where it allows 930 and 800 is usual. Under `scripts/with-stalls`, 2 of 18 runs did likewise, and a trace showed why.
+After a stall a want waits for a permit, and the guard then sends fills to every holder for 0.2 s or more, as it should in a cold start. That is about 50 of the test's rows, and its slack was for nine.
+The test was wrong. It keeps its limit, and tries up to three more sets of unread rows. A guard that never narrows a fill still fails it.
+
 ## Not traced
 `TestGoInstallFromAGitURLDoesTheMainJob` failed once with a load average of 219: its sandbox exited as it started. The log was not kept. Twelve more sandboxes, four at a time at a load average of over 100, all started.
 

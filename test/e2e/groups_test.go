@@ -118,21 +118,32 @@ func TestRowsThatDoNotFitAreReportedAndAutoMakesRoomForThem(t *testing.T) {
 
 func TestARowThatSomeNodeHoldsIsNotReadAgain(t *testing.T) {
 	t.Parallel()
-	const rows = 300
-	l := quorum.watch().with(bodySchema+fmt.Sprintf("; INSERT INTO trips SELECT id, 'x' FROM generate_series(0, %d) id;", rows), "")
-	l.nodes, l.settings = 6, "origin_limit: 50000" // While permits are short, fills go to every holder.
+	// While permits are short, fills go to every holder. They are for a moment after a keeper has stalled, so other rows are then tried.
+	const rows, tries = 300, 4
+	l := quorum.watch().with(bodySchema+fmt.Sprintf("; INSERT INTO trips SELECT id, 'x' FROM generate_series(0, %d) id;", tries*rows), "")
+	l.nodes, l.settings = 6, "origin_limit: 50000"
 	c := deploy(t, l)
 	c.awaitCopies(l.nodes)
 	entries := func() int { return int(c.total(func(s admin.Status) uint64 { return uint64(s.Entries) })) }
 	// A busy machine may make a link look congested, or a home look dead, for a few of the rows.
 	const slack = rows / 10
-	first := c.readRange(overRESP(c.nodes[0].addr), 0, rows, 1)
-	if stored := entries(); first < rows || stored > 3*rows+slack {
-		t.Errorf("%d rows took %d origin reads, and have %d entries on six nodes", rows, first, stored)
+	from := 0
+	for ; ; from += rows {
+		before := entries()
+		first := c.readRange(overRESP(c.nodes[0].addr), from, from+rows, 1)
+		stored := entries() - before
+		t.Logf("%d rows took %d origin reads, and have %d entries on six nodes", rows, first, stored)
+		if first < rows {
+			t.Fatal("some rows were not read from the origin")
+		} else if stored <= 3*rows+slack {
+			break
+		} else if from+rows == tries*rows {
+			t.Fatal("first fills go to more nodes than their asker and their homes")
+		}
 	}
 	began, again := time.Now(), 0
 	for _, n := range c.nodes[1:] {
-		again += c.readRange(overRESP(n.addr), 0, rows, 1)
+		again += c.readRange(overRESP(n.addr), from, from+rows, 1)
 	}
 	copied := c.total(func(s admin.Status) uint64 { return s.Shards[0].Copied })
 	if again -= l.nodes * int(1+time.Since(began).Seconds()); again > slack || copied == 0 {
