@@ -169,3 +169,7 @@ One run each of 5fde226b, with no violation. The zone's run ended 55 s after war
 Three quarters of that was in six shards, on three machines that had each become primary of two and had no idle time. The worst two took no write for 12 s, since their replica needed 8 s to follow the promotion.
 
 The restart refused 4.5 s: see [its causes](full-restart.md#on-twenty-machines).
+
+## The release
+
+**The question.** Does the whole of `tramline-real.yaml` hold on the code of release 0.6, over sockets and with local reads? The last two runs were short, and only over sockets.
