@@ -32,7 +32,7 @@ We did not build the generators without the race detector, which would hide the 
 
 ## Cost
 No test fails on a client that has become slow to send. `freshet bench` does.
-With a sleep of 10 ms in `Session.Begin`, two tests passed though over 99% of their reads had no time left. A test is now skipped if its run is late and over half of the reads went unanswered.
+With a sleep of 10 ms in `Session.Begin`, two tests passed though over 99% of their reads had no time left. A test now fails if its run is late and over half of the reads went unanswered.
 
 ## Test
 `TestARunIsLateOnceOverOneCallInAHundredIs` and `TestLatenessHidesNoOtherFailure` use no clock. `TestARunWhoseGeneratorIsPausedIsLateAndNoWorse` pauses a real generator for a second.
@@ -52,7 +52,7 @@ After a stall of half a second a shard can be without a guard, and then refuses 
 With no such stall the first refusal fails them, and a wrong row always does.
 
 Asking again could hide a bug. With [P203](P203.md)'s 10 s of refusals put back, and only the test's own process stalled, the test passed.
-So such a try no longer counts: the scenario starts anew, and only a try with no refusal passes. After three spoiled tries the test is skipped, and says why.
+So such a try no longer counts: the scenario starts anew, and only a try with no refusal passes. After three spoiled tries the test fails, and says why.
 
 The only test that compared two times, that of [P10](P10.md), now counts fills.
 

@@ -58,5 +58,5 @@ func undisturbed(t *testing.T, scenario func(*testing.T, refusalCheck)) {
 			return
 		}
 	}
-	t.Skipf("no verdict: in each of %d tries, a read was refused after a stall of this machine", tries)
+	t.Errorf("in each of %d tries, a read was refused after a stall of this machine", tries)
 }

@@ -72,15 +72,14 @@ func run(t *testing.T, l bench.Local) *report.Result {
 	if err != nil {
 		t.Fatal(err)
 	}
-	skipIfSwamped(t, result)
+	failIfSwamped(t, result)
 	return result
 }
 
-// skipIfSwamped keeps a test from passing on a run so late that most reads had no time left. It cannot tell a slow client from a slow machine.
-// The test's own checks come first, and can still fail it.
-func skipIfSwamped(t *testing.T, result *report.Result) {
+// failIfSwamped keeps a test from passing on a run so late that most reads had no time left. It cannot tell a slow client from a slow machine.
+func failIfSwamped(t *testing.T, result *report.Result) {
 	if result.Verdict == report.Late && result.Refused > 0.5 {
-		t.Cleanup(func() { t.Skipf("no verdict, since the client or this machine is too slow:\n%s", result) })
+		t.Errorf("the client or this machine is far too slow:\n%s", result)
 	}
 }
 
@@ -273,6 +272,6 @@ func runApart(t *testing.T, stall time.Duration) *report.Result {
 	if err != nil {
 		t.Fatal(err)
 	}
-	skipIfSwamped(t, result)
+	failIfSwamped(t, result)
 	return result
 }
