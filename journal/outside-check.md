@@ -55,6 +55,23 @@ Two plain upgrades refused 429 and 7,317 reads, and in the others at most 20 rea
 In the first upgrade the refusals began after the last step, as writes that do not touch Freshet also fell by 40%. Linux shares processors among sessions, and each PostgreSQL backend is one, while the nodes and the recorder shared a single one with all other work.
 The runs above give each its own. The checker is otherwise the same, though the commit is later. That points to starvation, but does not prove it.
 
+### On the release
+The same runs were made again at f080c4c6, after the last change to the product, at a load average of 32 to 81. **None had a violation,** and both builds with a planted flaw were caught.
+
+| Run | Reads answered | Refused | Writes | Of those, lost by the database | Faults or steps |
+| --- | --- | --- | --- | --- | --- |
+| Nodes, members, etcd, moves and disks | 470,804 | 41,005 | 15,583 | 40 | 53 |
+| Twin promotions, undone failovers and restores | 453,459 | 60,697 | 14,993 | 1,393 | 40 |
+| All nodes at once | 450,145 | 100,991 | 19,228 | 286 | 18 |
+| Too little memory | 393,462 | 32,129 | 12,453 | 0 | 30 |
+| Lost zones | 389,173 | 42,986 | 12,427 | 184 | 42 |
+| The upgrade | 518,871 | 404 | 16,155 | 0 | 11 |
+| The upgrade, and back | 540,569 | 335 | 18,156 | 0 | 16 |
+| The upgrade among faults | 469,834 | 33,058 | 16,601 | 327 | 36 |
+
+In the plain upgrades, again only clients that keep to one node were refused.
+[The packages' record](node-package.md) was repeated too: 534,141 reads, 54,954 writes and 114,370 watch updates through 34 faults had no violation, and the control with no wrapper had 1,376.
+
 ## Findings
 
 - **Each orderly stop logged an error.** That is [fixed](bugs/noisy-stop.md).

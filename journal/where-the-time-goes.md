@@ -173,3 +173,18 @@ The restart refused 4.5 s: see [its causes](full-restart.md#on-twenty-machines).
 ## The release
 
 **The question.** Does the whole of `tramline-real.yaml` hold on the code of release 0.6, over sockets and with local reads? The last two runs were short, and only over sockets.
+
+One run each, of 5fde226b, on the same machines. Their hosts took 0.1 to 0.5 cores of the median machine, and up to 4.7 of the worst. Neither had a violation. [The manual](../docs/performance.md#several-machines) has the figures.
+Over sockets, thirty generators shared the 200 applications. The client library's cores are its share of three generators' profiles, by [the earlier method](real-size.md#the-machines). Clocks were set just before, and `clock_error_ms` was the default 50, which allows an origin peak of 4,363.
+
+**Over sockets it is the best run so far,** and meets the targets for the cold start and the p99. It failed the file's limits by 11 refused keys. What stands in the way of the rest:
+
+| Miss | Cause | Tried |
+| --- | --- | --- |
+| 11 keys refused with no fault | All were due in the last 0.1 s before the zone's loss, so they were probably on their way when it struck. The bench counts a read by when it was due. No other calm second had any. With local reads, 127 came in that last second. | [Calm refusals](calm-refusals.md); more generators |
+| The zone: 0.14 s against three times the bare p99, and 3.7 against 10 ms | 139,519 keys were refused, nine tenths of them 5 to 10 s after the loss, just after the 21 promotions. The nodes then took 51 cores, against 27 to 37 just before and after. Against 10 ms, a calm 25 s already loses 15.5, since half of the bare round trips take 9.5 ms. | [Room for garbage](room-for-garbage.md), [short first probes](first-probe.md), [shares](bugs/forked-shares.md) |
+| 39 cores of nodes and 21 of the library | A node fell from 2.7 cores to 1.7 as the tier warmed. System calls are a quarter of its profile, copying rows a twelfth, and nothing else reaches 4%. Each node applies every change and talks to 19 peers and 200 clients, whatever it serves. | [Fewer packets, fills and ticks](tenfold.md). Fewer nodes or copies would cut it, but the target is for twenty. |
+
+**With local reads the machines were full again,** with 0.5 of 8 cores idle in the cold start and while the zone was away. A node, ten applications, the checker and the tunnel share them, and the generators sent 1.7% of their calls late.
+Once calm, the p50 was 1.4 ms against the network's 16. But a tenth of the reads still went over a socket, and the p99 is theirs.
+Code from before release 0.4 did better with local reads, [on other machines](real-size.md): warm in 17 s, and 0.08% refused at the zone's loss, with nodes of 28 cores. The two were not run side by side, so a regression there is not ruled out.
