@@ -54,7 +54,7 @@ func drawTimeline(out io.Writer, run *report.Result) error {
 	writeText(t, left, 20, "font-size='14' font-weight='bold'", fmt.Sprintf("%s: %.0f thousand reads a second, %d violations", run.Name, run.ReadsPerSecond/1000, run.Violations))
 	t.mark(0, "cold start")
 	for _, f := range run.Faults {
-		t.mark(float64(f.At)-float64(run.Series[0].From), f.String())
+		t.mark(float64(f.At)-float64(run.Series[0].From), strings.ReplaceAll(string(f.Do), "_", " "))
 	}
 	for second := 0.0; second < float64(t.seconds); second += roundUp(float64(t.seconds) / 8) {
 		writeText(t, t.x(second), height-8, "text-anchor='middle'", fmt.Sprintf("%g s", second))
