@@ -94,6 +94,7 @@ ones are in [docs/performance.md](../docs/performance.md).
 | [where-the-time-goes](where-the-time-goes.md) | At the real size, who computes, sends or waits? |
 | [tenfold](tenfold.md) | What does one node need for 640 shards and 400,000 changes a second? |
 | [hit-loops](hit-loops.md) | Why do hits have threads of their own, and what do those cost? |
+| [figures-0.6](figures-0.6.md) | What did release 0.6 measure, and which targets did it miss? |
 | [first-version](first-version.md) | What did v0.1.0 measure? |
 | [earlier-figures](earlier-figures.md) | How much do the figures depend on the machine? |
 | [figures-before-look-ups](figures-before-look-ups.md) | What did each fault and overload cost? |

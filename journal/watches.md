@@ -95,7 +95,7 @@ A sighting is judged by the same rules as a hit, and holds while a count of chan
 A node with no watches has no counts. Look-ups now serve only to count uses. A watched entry would have had less credit against eviction than before, as a test showed, so a sighting is given only of an entry with all its credit, and ends when that loses one.
 
 On the idle machine, with 20 s measured and a death at 14 s, the third row took a node from 0.70, 0.72 and 0.70 cores to 0.58, 0.55 and 0.55. Wake-ups had a p50 of 10 ms on both sides, and a p99 of 49 to 56 ms before and 43 to 56 after.
-The last row is not yet measured there. The crowded machine gave 0.40 for both rows, and 0.44 to 0.55 before, but its runs fell behind and do not compare. What remains is mostly not the watches': the feed and probes at a tick of 10 ms, the system calls of replies, and collections of the watches' heap.
+The last row took [0.60, 0.54 and 0.53](figures-0.6.md#watches) in the whole workload, on a busier host, so half a core is missed. The crowded machine gave 0.40 for both rows, and 0.44 to 0.55 before, but its runs fell behind and do not compare. What remains is mostly not the watches': the feed and probes at a tick of 10 ms, the system calls of replies, and collections of the watches' heap.
 
 A watch is now charged 272 bytes and its key, where it was 224, so a node has room for a sixth fewer. While writes reach most counts between two rounds, which should take about 100,000 a second on this node, a round costs what it did.
 

@@ -14,7 +14,7 @@ With a million goroutines a collection takes 0.7 to 1.3 s even on 32 idle cores,
 2. A crowd was woken 64 at a time, with a yield between, however long a yield took. One such crowd took 2 s, while a plain timer was late by 0.2 s at most.
 3. A silent node is given up just before its lease ends. The tick that did so moved all of that node's watches before it woke any watcher.
 
-The idle machine's failure has not recurred, so which of these it was is not shown. Examples within a millisecond of each other fit the end of a collection, which that machine's unbacked memory would have lengthened.
+The idle machine's failure did not recur while we traced those, so which of these it was is not shown. Examples within a millisecond of each other fit the end of a collection, which that machine's unbacked memory would have lengthened.
 
 Python had the first fault too. While 7,000 threads started watches, the thread that ends leases waited up to 1.3 s for the lock that they share. Node.js has one thread and no lock.
 
@@ -41,6 +41,8 @@ Three pauses of 3 s gave 8 false violations before and none now, and no old row 
 ## What is left
 A process that lacks the CPU time to run its watchers hears late, as the manual says. The 60 above were told 2.4 s after their node froze, as a collection of 0.9 s ended. A reply that allocates can still hold the client's lock for most of a collection.
 A bench that was starved outright, at a load average of 55 to 170, had 22 to 112 late with the first two fixes, and 24 to 456 without. In asyncio, 29,000 tasks that start together keep their loop busy for 0.9 s, and its watchers wait.
+
+With all of the fixes, [one of the release's three runs](../figures-0.6.md#watches) again had 20 late during warm-up. Its machine ran nothing else, but often waited for its host.
 
 Not tried: making each watch's error ahead of time, so that telling it allocates nothing. The application's own loop would allocate anyway.
 
