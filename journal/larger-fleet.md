@@ -8,7 +8,7 @@ After a clean restart of all nodes, 95% should be absorbed within a minute. By a
 
     openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out cert.pem -subj /O=bench -addext subjectAltName=IP:127.0.0.1
     go run ./internal/lab/tenfold -cores 8 -threads 3 -nodes 32 -copies 2 -shards 128 -rows 300000000 -changes 200000 -misses 100000 -origin-limit 982 \
-      -reads 312500 -clients 5000 -memory 24GiB -save-rows -cold-disk -passwords -cert cert.pem -key key.pem -stages reads,crowd,restart
+      -reads 312500 -clients 5000 -memory 24GiB -save-rows -cold-disk -passwords -cert $PWD/cert.pem -key $PWD/key.pem -stages reads,crowd,restart
 
 Hollow nodes hold no rows, so the whole one can copy none, as if all had restarted. They do not refill either, so the limit of 982 is the cold reads' 781 and a sixteenth of the rest.
 Their keepers stay up, which spares the node [the second or so](full-restart.md) that keepers take to start. `-cold-disk` syncs the files and drops them from the page cache, as a reboot would.

@@ -126,3 +126,14 @@ Each random scenario ran with and without tickets, now including those of snapsh
 The model is kinder than PostgreSQL in one way: `COMMIT PREPARED` of a transaction with a ticket waits for the new primary's admission. So the stale read needed a seed with the interlock off, while real servers show it with the interlock on.
 8994797d removes that wait, and the second row above ran with it. It was taken back because a directed history in `TestTheInterlock` could then not promote its unlisted member in one seed, and several others promote such members too.
 They must first wait for prepared transactions to end, which that commit does for only the one.
+
+## On the release
+Seeds from 911,000,000 ran at 7dd62748: 120,000 histories in the plain mix and 87,720 with `-tickets only`.
+
+| Failures | Kind | Cause |
+| --- | --- | --- |
+| 1 | A stale strict read, 911000031 | The product's. Fixed: [twin-scout](bugs/twin-scout.md). The search was not repeated after that fix. |
+| 1 | A snapshot that fits no position, 911001798 of `TestOverlaysAmongRandomFaults/random` | See the [index of bugs](bugs/README.md), under `torn-seed`. |
+| 1 | `LOST` where nothing was lost, 911000539 of `TestWatchesKeepThePromises` with tickets | Not traced: [false-lost](bugs/false-lost.md) |
+| 3 | Reads stay refused, 911000840, 911001018 and 911001889 | They resemble [accused-replica](bugs/accused-replica.md). |
+| 2 | One key is not served from memory 10 s after the faults, 911000294 (look-ups, changing copies) and 911000714 (short memory) | Not traced |

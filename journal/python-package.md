@@ -107,3 +107,11 @@ An independent tester (a model) [recorded both packages under faults](node-packa
 One figure is over the target of 0.1. Of its 181 late reads, 56 came within a second of the kill, and the rest after the node was back.
 Threads take longer than tasks to catch up after a stall of the machine, and at ordinary priority they lost up to 11 s, with or without a fault. We suspected the package's lock.
 But side by side for 8 s with no fault, it lost 0.7 to 1.1 s, and redis-py 1.1 to 1.7.
+
+Three more rounds, each with both numbers of copies, had a virtual machine to themselves. Threads' losses followed its host's load, with or without a fault. No read failed.
+
+| The machine waited for its host, s | Threads: no fault; frozen; killed | Tasks, at most | Node.js, at most |
+|---|---|---|---|
+| 72 | 0.88, 0.92; 0.86, 0.83; 0.11, 0.09 | 0.014 | 0.015 |
+| 47 | 0.43, 0.21; 0.09, 0.05; 0, 0 | 0.001 | 0.015 |
+| 0.2 | All 0 | 0 | 0.004 |

@@ -120,6 +120,18 @@ func TestAForkVoidsWhatAScoutSawBeyondIt(t *testing.T) {
 	c.expect(t, "after the fork", "t:1", 200, false)
 }
 
+// The first scout may have read a second server that took the same timeline number.
+func TestANewHistoryVoidsWhatAScoutSawBeforeItsFork(t *testing.T) {
+	c := newLateFeed()
+	c.scout(100, 200)
+	c.report.History = wal.History{System: 1, Timeline: 2, Forks: []wal.Position{{Timeline: 1, LSN: 300}}}
+	c.report.Incarnation = protocol.Incarnation{Member: "m1", Booted: 2e6}
+	c.hear(&protocol.Feed{From: 100, To: 100}, nil)
+	c.scout(100, 310, changing(150, "t:2"))
+	c.expect(t, "unchanged in both logs", "t:1", 310, true)
+	c.expect(t, "changed in the new primary's log", "t:2", 310, false)
+}
+
 func bulk(at wal.LSN, keys int) origin.Commit {
 	commit := origin.Commit{End: at}
 	for id := range keys {

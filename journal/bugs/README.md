@@ -108,6 +108,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [M202](M202.md): After a power cut, the old primary was named and served
 - [M203](M203.md): A lone server's copy took writes with no admission
 - [moved-prepared](moved-prepared.md): A session missed its prepared write, which committed where a lone address had moved
+- [twin-scout](twin-scout.md): What a scout had read on one twin hid the other's writes after a third promotion
 - [N3](N3.md): After a partitioned table was renamed, its writes were filed under its old name
 - [N4](N4.md): A database that took another's name, or its place in a `url`, went unnoticed
 - [N5](N5.md): Asynchronous DDL on a lone primary left earlier rows in their old shape

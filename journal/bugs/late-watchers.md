@@ -44,6 +44,8 @@ A bench that was starved outright, at a load average of 55 to 170, had 22 to 112
 
 With all of the fixes, [one of the release's three runs](../figures-0.6.md#watches) again had 20 late during warm-up. Its machine ran nothing else, but often waited for its host.
 
+With all the fixes, one of three runs of the whole workload still had 20 late watchers, in warm-up. That machine was otherwise idle, but its host was busy, and the bench recorded stalls of about 1.1 s in each one's wait. It was not traced further.
+
 Not tried: making each watch's error ahead of time, so that telling it allocates nothing. The application's own loop would allocate anyway.
 
 ## Cost

@@ -230,7 +230,7 @@ func (s *Shard) applyScouted(now clock.Instant, piece *protocol.Scouted) {
 	}
 }
 
-// dropScouted must come before any change of facts or registration, and any fork below what was scouted.
+// dropScouted must come before any change of facts, registration or history.
 func (s *Shard) dropScouted() {
 	if s.next.Scouted.Active() {
 		s.next.Scouted = fresh.Scouted{}

@@ -298,9 +298,7 @@ func (s *Shard) rewind(now clock.Instant, history wal.History, shared wal.LSN) {
 	v := &s.next
 	s.knowledge.KeepIfHanded(s.id)
 	s.followTickets(0)
-	if v.ScoutFrom() > shared {
-		s.dropScouted()
-	}
+	s.dropScouted() // Even below the fork, the scout may have read another log with the same timeline number.
 	if shared == 0 {
 		s.dropShard(fresh.Cutoff{Since: s.nextGeneration()}, "the primary has another log than before, as after a restore")
 		s.Facts, v.Horizon, s.carried = protocol.Facts{}, 0, nil

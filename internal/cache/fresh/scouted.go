@@ -16,7 +16,7 @@ import (
 )
 
 // Scouted is what a keeper's scout has seen beyond a late feed: which keys change from the
-// applied position up to through. It holds on any history that has that log, under one version of the
+// applied position up to through. It holds under one history, one version of the
 // facts and one registration, and the zero value says nothing.
 type Scouted struct {
 	through wal.LSN
