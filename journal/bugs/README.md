@@ -26,7 +26,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 
 | Kind | Bugs |
 | --- | --- |
-| [Wrong answers, and gaps that could lead to one](#wrong-answers-and-gaps-that-could-lead-to-one) | 232 |
+| [Wrong answers, and gaps that could lead to one](#wrong-answers-and-gaps-that-could-lead-to-one) | 233 |
 | [A lost write went unreported](#a-lost-write-went-unreported) | 90 |
 | [Moves and migrations let rows escape](#moves-and-migrations-let-rows-escape) | 45 |
 | [A write that survived was reported lost](#a-write-that-survived-was-reported-lost) | 66 |
@@ -206,6 +206,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [TM4](TM4.md): Dropping an unfit partition did not publish its table again
 - [TO2](TO2.md): A cluster put back the keys of another whose prefix lay inside its own
 - [TO6](TO6.md): A new primary key routed a table by another column
+- [torn-seed](torn-seed.md): A snapshot was torn by a migration just after a shard's last replica was unlisted
 - [TQ2](TQ2.md): A new standby was taken for a member that was down
 - [TQ6](TQ6.md): A standby that was cut off after a segment switch was not noticed
 - [TR2](TR2.md): A misplaced row's record was erased while its table could not be routed
