@@ -133,7 +133,7 @@ Seeds from 911,000,000 ran at 7dd62748: 120,000 histories in the plain mix and 8
 | Failures | Kind | Cause |
 | --- | --- | --- |
 | 1 | A stale strict read, 911000031 | The product's. Fixed: [twin-scout](bugs/twin-scout.md). The search was not repeated after that fix. |
-| 1 | A snapshot that fits no position, 911001798 of `TestOverlaysAmongRandomFaults/random` | See the [index of bugs](bugs/README.md), under `torn-seed`. |
+| 1 | A snapshot that fits no position, 911001798 of `TestOverlaysAmongRandomFaults/random` | The product's, and **open**: [torn-seed](bugs/torn-seed.md) |
 | 1 | `LOST` where nothing was lost, 911000539 of `TestWatchesKeepThePromises` with tickets | Not traced: [false-lost](bugs/false-lost.md) |
 | 3 | Reads stay refused, 911000840, 911001018 and 911001889 | They resemble [accused-replica](bugs/accused-replica.md). |
 | 2 | One key is not served from memory 10 s after the faults, 911000294 (look-ups, changing copies) and 911000714 (short memory) | Not traced |

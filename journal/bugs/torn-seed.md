@@ -1,4 +1,4 @@
-# A snapshot was torn by a migration just after a shard's last replica was unlisted
+# torn-seed: A snapshot was torn by a migration just after a shard's last replica was unlisted
 
 ## Found by
 The simulator, in a sweep of new seeds. It has not been tried on real processes.
