@@ -31,6 +31,19 @@ The runs had priority on 16 cores of a crowded machine. The node's share of the 
 The clients' own handshakes share five cores with the hollow nodes, so the times to connect are upper bounds. In the first two runs they also held up the threads that time reads, which therefore have no p99 for the crowd.
 The first run shared the machine with another of the same size. No run had the node start without its rows.
 
+The release (d40e8738) ran three more times, with RSA and the files on the disk, on a virtual machine of its own whose host was busy. No answer was wrong, and none was refused before the stop.
+
+| | Runs |
+| --- | --- |
+| Rows, in millions | 15.0, 16.1, 13.5 |
+| Cores at 312,000 reads a second; hits' p99, ms | 4.0, 4.3, 4.0; 2.8, 3.0, 2.3 |
+| 5,000 more clients connect, s; hits' p99 meanwhile, ms | 2.7, 2.5, 2.7; 30, 29, 43 |
+| From `SIGTERM` to the exit, s | 18.7, 7.6, 7.1 |
+| **From the start to 95% answered from memory, s** | **23.9, 24.8, 18.4** |
+| Seconds of reads refused once the clients had connected | 6.1, 5.9, 3.7 |
+
+The cores and the restart are worse than above. The machine was another, and the two commits were not run in turn, so we cannot say why.
+
 ## What gives way first
 1. **The age of the saved rows.** Writes fall on the rows that are read most. By a sum, 16 s from the save's start to the catch-up make 1% of the rows stale, and those have 34% of the reads. They come back only at the origin limit.
    So the stop counts as much as the load. The save used one core, at 0.7 GB/s, which would be 17 s here (a sum). It [now uses six](full-restart.md#the-rows-at-the-real-size), and wrote 9.5 GB at 2.1 GB/s, but 12 GB at only 0.85.
