@@ -147,7 +147,7 @@ func TestAClientThatIsUpgradedBeforeTheSetUpGetsTokens(t *testing.T) {
 	t.Parallel()
 	primary := pgtest.Start(t, pgtest.Options{}).Primary()
 	pgtest.Exec(t, primary, "CREATE TABLE trips (id bigint PRIMARY KEY)")
-	pgtest.Exec(t, primary, released.Last.SetUp(t, 0))
+	pgtest.Exec(t, primary, released.Format5.SetUp(t, 0))
 	pgtest.Exec(t, primary, "SELECT freshet.seize('{1, 3}')")
 	for _, bySQL := range []bool{false, true} {
 		newLink(t, primary.DSN, bySQL).expect(outcome{trips: 2}, "", "trips:2")

@@ -12,12 +12,18 @@ import (
 	"github.com/freshet/freshet/internal/lab/released"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/node/admin"
-	"github.com/freshet/freshet/internal/postgres/catalog"
 	"github.com/freshet/freshet/internal/postgres/setup"
 )
 
 // The steps are the changelog's.
 func TestTheLastReleaseIsUpgradedAndBroughtBackWithNoRefusal(t *testing.T) {
+	t.Parallel()
+	for _, from := range released.Beside {
+		t.Run(string(from), func(t *testing.T) { upgradeAndGoBack(t, from) })
+	}
+}
+
+func upgradeAndGoBack(t *testing.T, from released.Release) {
 	t.Parallel()
 	c := newTier(t)
 	for shard := range 2 {
@@ -26,9 +32,9 @@ func TestTheLastReleaseIsUpgradedAndBroughtBackWithNoRefusal(t *testing.T) {
 		const quietRev = "777777777777"
 		s.audit.Only = []byte(quietRev)
 		s.exec("UPDATE trips SET rev = " + quietRev + " WHERE id >= 200")
-		s.exec(released.Last.SetUp(t, shard))
+		s.exec(from.SetUp(t, shard))
 	}
-	c.tables, c.settings, c.program = "trips", fourBuckets, released.Last.Program(t)
+	c.tables, c.settings, c.program = "trips", fourBuckets, from.Program(t)
 	c.start(3)
 	var err error
 	// A machine that is short of CPU may make a read slow, which is no refusal.
@@ -82,7 +88,7 @@ func TestTheLastReleaseIsUpgradedAndBroughtBackWithNoRefusal(t *testing.T) {
 
 	token = c.tokenOf(c.shards[1].Primary(), 101, 2)
 	for _, s := range c.shards {
-		s.exec(fmt.Sprint("UPDATE freshet.shard SET format = ", catalog.OldestFormat))
+		s.exec(fmt.Sprint("UPDATE freshet.shard SET format = ", from.SetUpFormat()))
 	}
 	roll(c.program)
 	c.reads(c.resume(token).Get, "trips:101", tripRow(101, 2))

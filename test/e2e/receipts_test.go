@@ -139,7 +139,7 @@ func withLastSetUp(t *testing.T) (c *tier, first, second *shard) {
 	c = newTier(t)
 	c.settings = fourBuckets
 	for number := range 2 {
-		c.addShard(layout{}).exec("SET freshet.mover = on; " + released.Last.SetUp(t, number))
+		c.addShard(layout{}).exec("SET freshet.mover = on; " + released.Format5.SetUp(t, number))
 	}
 	return c, c.shards[0], c.shards[1]
 }

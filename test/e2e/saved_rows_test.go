@@ -470,9 +470,9 @@ func TestANodeWithSavedRowsWarmsUpBesideTheLastRelease(t *testing.T) {
 	t.Parallel()
 	c := &saver{tier: newTier(t), truth: map[string]string{}}
 	for shard := range 2 {
-		c.addShard(solo.with(fmt.Sprint(savedSchema, "; DELETE FROM trips WHERE id % 2 <> ", shard), "trips")).exec(released.Last.SetUp(t, shard))
+		c.addShard(solo.with(fmt.Sprint(savedSchema, "; DELETE FROM trips WHERE id % 2 <> ", shard), "trips")).exec(released.Format5.SetUp(t, shard))
 	}
-	c.program, c.settings, c.shardOf = released.Last.Program(t), fourBuckets, c.byParity
+	c.program, c.settings, c.shardOf = released.Format5.Program(t), fourBuckets, c.byParity
 	c.start(3)
 	for id := 1; id <= 20; id++ {
 		c.truth[tripKey(id)] = tripQuery(id)

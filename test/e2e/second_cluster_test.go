@@ -147,7 +147,7 @@ func TestAnUpgradeAndAMoveToAnotherEtcdBesideADeadReplicaDoubtNoRecord(t *testin
 		c.follows("trips:1", tripRow(1, rev))
 		c.awaitSealed()
 	}
-	c.program = released.Last.Program(t)
+	c.program = released.Format5.Program(t)
 	c.start(2)
 	c.awaitSealed()
 	s.Members[1].Kill()

@@ -231,9 +231,9 @@ func TestNodesOfTheLastReleaseGiveNoTornSnapshot(t *testing.T) {
 	t.Parallel()
 	c := newTier(t)
 	for shard := range 2 {
-		c.addShard(solo.with(fmt.Sprint(tripsSchema, "DELETE FROM trips WHERE id % 2 <> ", shard), "")).exec(released.Last.SetUp(t, shard))
+		c.addShard(solo.with(fmt.Sprint(tripsSchema, "DELETE FROM trips WHERE id % 2 <> ", shard), "")).exec(released.Format5.SetUp(t, shard))
 	}
-	c.settings, c.program = fourBuckets+"\ncopies: 2", released.Last.Program(t)
+	c.settings, c.program = fourBuckets+"\ncopies: 2", released.Format5.Program(t)
 	c.start(4)
 	c.awaitFresh()
 	if _, err := snapshotOf(c.client)(t.Context()); !errors.Is(err, freshet.ErrRefused) || !strings.Contains(err.Error(), "release 0.5") {

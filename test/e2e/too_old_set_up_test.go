@@ -19,12 +19,12 @@ func TestTheLastReleaseServesNothingStaleBesideKeepersThatRefuseItsSetUp(t *test
 	t.Parallel()
 	c := newTier(t)
 	for shard := range 2 {
-		c.addShard(solo.with(emptyTrips, "trips")).exec(released.Last.SetUp(t, shard))
+		c.addShard(solo.with(emptyTrips, "trips")).exec(released.Format5.SetUp(t, shard))
 	}
 	s := c.shards[0]
 	s.exec("INSERT INTO trips VALUES (0, 0)")
 	s.exec(fmt.Sprint("UPDATE freshet.shard SET format = ", catalog.OldestFormat-1))
-	c.program, c.settings = released.Last.Program(t), fourBuckets
+	c.program, c.settings = released.Format5.Program(t), fourBuckets
 	c.start(3)
 	c.awaitTripwire()
 	c.warm("trips:0")

@@ -190,7 +190,7 @@ func TestAWatchFindsTheNodeThatHasBeenUpgraded(t *testing.T) {
 	t.Parallel()
 	c := newTier(t)
 	s := c.addShard(layout{store: pgtest.Options{Replicas: 1}})
-	c.program = released.Last.Program(t)
+	c.program = released.Format5.Program(t)
 	s.exec(output(t, exec.Command(c.program, "setup", "--config", c.writeFile("store.yaml", c.storeConfig()), "--shard", "0")))
 	c.start(2)
 	var watchers []*watcher

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -23,12 +24,21 @@ const (
 	Format3 Release = "0.3"
 	Format4 Release = "0.4"
 	Format5 Release = "0.5"
-	// Last is the only release whose nodes run beside today's.
-	Last = Format5
+	Format6 Release = "0.6"
+	// Last is the release before today's.
+	Last = Format6
 )
 
 // All lists them, oldest first.
-var All = []Release{Format2, Format3, Format4, Format5}
+var All = []Release{Format2, Format3, Format4, Format5, Format6}
+
+// Beside lists those whose nodes run beside today's.
+var Beside = []Release{Format5, Format6}
+
+// SetUpFormat returns the format of the release's set-up.
+func (r Release) SetUpFormat() int {
+	return 2 + slices.Index(All, r)
+}
 
 // building keeps the tests of one process from building the same program side by side.
 var building sync.Mutex

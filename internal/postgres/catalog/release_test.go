@@ -13,13 +13,14 @@ import (
 func TestFactsHashAsInTheLastReleaseUntilTheNewSetUp(t *testing.T) {
 	t.Parallel()
 	primary, spec := pgtest.Start(t, pgtest.Options{}).Primary(), specOf()
-	releasedFacts := released.Last.File(t, "internal/postgres/catalog/facts.sql")
 	for _, schema := range []string{plainSQL, richSQL} {
 		install(t, primary, schema, spec)
-		pgtest.Exec(t, primary, fmt.Sprint("UPDATE freshet.shard SET format = ", catalog.OldestFormat))
-		own, earlier := catalog.HashesSQL(releasedFacts, spec)
-		if got, want := pgtest.Value[string](t, primary, own), pgtest.Value[string](t, primary, earlier); got != want {
-			t.Errorf("got %s\nwant %s", got, want)
+		for _, from := range released.Beside {
+			pgtest.Exec(t, primary, fmt.Sprint("UPDATE freshet.shard SET format = ", from.SetUpFormat()))
+			own, earlier := catalog.HashesSQL(from.File(t, "internal/postgres/catalog/facts.sql"), spec)
+			if got, want := pgtest.Value[string](t, primary, own), pgtest.Value[string](t, primary, earlier); got != want {
+				t.Errorf("release %s: got %s\nwant %s", from, got, want)
+			}
 		}
 	}
 }

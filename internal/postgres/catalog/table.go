@@ -27,7 +27,7 @@ const (
 	identityFull     = "f"
 )
 
-// OldestFormat is that of the last release's set-up. Nodes are upgraded before the set-up, so they serve it too.
+// OldestFormat is that of the earliest release whose nodes run beside these. Nodes are upgraded before the set-up, so they serve it too.
 const OldestFormat = 5
 
 // heapMethod is the oid of the built-in table access method.

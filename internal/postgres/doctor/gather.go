@@ -247,7 +247,7 @@ func readRecord(ctx context.Context, target postgres.Target) (*shardRecord, erro
 	if rights, err := queryJSON[shardRecord](ctx, conn, rightsSQL); err == nil {
 		record.Overprivileged, record.Unmanaged, record.SetUpRole = rights.Overprivileged, rights.Unmanaged, rights.SetUpRole
 	}
-	if record.Format >= setup.Format {
+	if record.Format >= setup.TicketsFormat {
 		record.Tickets = readTickets(ctx, conn)
 	}
 	_, err = postgres.Query(ctx, conn, "SELECT freshet.keep_readable(freshet.cached_relations())")

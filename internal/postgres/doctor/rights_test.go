@@ -20,7 +20,7 @@ func TestASetUpThatGivesAwayRightsIsShown(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{})
 	for change, finding := range map[string]string{
-		"UPDATE freshet.shard SET format = 5":                         "is from the last release",
+		"UPDATE freshet.shard SET format = 5":                         "is from an earlier release",
 		"GRANT TRIGGER ON freshet.shard TO freshet":                   "gives freshet more rights",
 		"GRANT EXECUTE ON FUNCTION freshet.compile_buckets TO PUBLIC": "gives PUBLIC more rights",
 	} {

@@ -265,7 +265,7 @@ func TestAnUpgradeKeepsWhatAWriteOrATokenUnderWayMayCall(t *testing.T) {
 
 func TestASetUpWithTheInterlockIsUpgradedWithNoFailedWriteOrToken(t *testing.T) {
 	t.Parallel()
-	for _, from := range []released.Release{released.Format4, released.Format5} {
+	for _, from := range []released.Release{released.Format4, released.Format5, released.Format6} {
 		t.Run(string(from), func(t *testing.T) { upgradeBesideWriters(t, from) })
 	}
 }

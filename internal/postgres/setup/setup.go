@@ -25,10 +25,13 @@ import (
 )
 
 // Format is the version of what the script creates, recorded in freshet.shard.
-const Format = 6
+const Format = 7
 
-// OldProblem says what is wrong with a shard that has the format before this one.
-const OldProblem = "its set-up is from the last release, and lacks this one's fixes"
+// TicketsFormat is the first that has tickets.
+const TicketsFormat = 6
+
+// OldProblem says what is wrong with a shard that has an earlier format.
+const OldProblem = "its set-up is from an earlier release, and lacks this one's fixes"
 
 // The publications that the script creates. The first lists the cached tables. The second lists their partitions,
 // unless the first publishes those as their parents.

@@ -26,7 +26,7 @@ func TestOnlyTheOperatorSwitchesAnUpgradedShardsTicketsOn(t *testing.T) {
 	upgrade := setup.SQLAmong(amongTickets, spec, 0, pgshard.TierRole)
 	m := pgtest.Start(t, pgtest.Options{}).Primary()
 	pgtest.Exec(t, m, tripsSQL+"; CREATE ROLE app")
-	pgtest.Exec(t, m, released.Last.SetUp(t, 0))
+	pgtest.Exec(t, m, released.Format5.SetUp(t, 0))
 	dumps := [][]byte{dump(t, m), dump(t, m, "--schema-only")}
 	for range 2 {
 		pgtest.Exec(t, m, upgrade)
