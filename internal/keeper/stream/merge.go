@@ -14,7 +14,8 @@ func mergeChanges(changes []origin.Change) []origin.Change {
 		return changes
 	}
 	places := make(map[string]int, len(changes))
-	merged := make([]origin.Change, 0, len(changes))
+	merged := make([]origin.Change, 0, len(changes)) // It never moves, so laid can point into it.
+	laid := overlaid{}
 	for _, change := range changes {
 		at, seen := places[change.Key]
 		switch {
@@ -22,9 +23,10 @@ func mergeChanges(changes []origin.Change) []origin.Change {
 			change.Row = slices.Clip(change.Row) // so that an edit is appended to a copy
 			places[change.Key], merged = len(merged), append(merged, change)
 		case change.HasOverlay() && !flaw.On(flaw.LastEdit):
-			merged[at] = overlaid(merged[at], change.Row)
+			laid.lay(&merged[at], change.Row)
 		case change.Op != origin.Edit:
 			merged[at] = change
+			delete(laid, &merged[at])
 		case merged[at].Op != origin.Edit:
 			if flaw.On(flaw.EditRevives) {
 				merged[at] = change
@@ -35,16 +37,36 @@ func mergeChanges(changes []origin.Change) []origin.Change {
 			merged[at].Row = append(merged[at].Row, change.Row...)
 		}
 	}
+	laid.join()
 	return merged
 }
 
-// overlaid returns a change with a later overlay laid over its row or overlay, or failing that a bare invalidation.
-func overlaid(change origin.Change, overlay []byte) origin.Change {
-	var ok bool
-	if change.Row, ok = origin.Overlay(nil, change.Row, overlay); !ok {
-		change.Op, change.Row = origin.Invalidate, nil
+// overlaid has the columns of the changes over which later overlays have been laid. A row is taken apart once and joined once,
+// since a commit can have any number of small overlays for a large one.
+type overlaid map[*origin.Change]origin.Columns
+
+func (o overlaid) lay(change *origin.Change, overlay []byte) {
+	columns, ok := o[change]
+	if !ok {
+		columns, ok = origin.SplitColumns(change.Row)
 	}
-	return change
+	if o[change] = columns; !ok || !columns.Lay(overlay) {
+		o.invalidate(change)
+	}
+}
+
+func (o overlaid) join() {
+	for change, columns := range o {
+		var ok bool
+		if change.Row, ok = columns.AppendRow(nil); !ok {
+			o.invalidate(change)
+		}
+	}
+}
+
+func (o overlaid) invalidate(change *origin.Change) {
+	change.Op, change.Row = origin.Invalidate, nil
+	delete(o, change)
 }
 
 // mostCompared is how many changes are quicker to compare in pairs than to put in a map.

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -62,6 +63,38 @@ func TestAnOverlayJoinsItsCommitsEarlierChangeAndIsShedAsARowIs(t *testing.T) {
 		l.shedRows(0)
 		if shed := spell(l.Records[0].Changes); merged != c.want || shed != "r:1=?" {
 			t.Errorf("want %s, got %s, and in a full log %s", c.want, merged, shed)
+		}
+	}
+}
+
+func TestManyOverlaysOfALargeRowCopyItOnce(t *testing.T) {
+	document := strings.Repeat("x", 1<<20)
+	changes := []origin.Change{{Key: "r:1", Row: []byte(`{"n":0,"document":"` + document + `","m":0}`)}}
+	for n := range 300 {
+		changes = append(changes, origin.Change{Key: "r:1", Op: origin.Invalidate, Row: fmt.Appendf(nil, `{"n":%d,"m":1}`, n)})
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	merged := mergeChanges(changes)
+	runtime.ReadMemStats(&after)
+	if len(merged) != 1 || merged[0].Op != changes[0].Op || string(merged[0].Row) != `{"n":299,"document":"`+document+`","m":1}` {
+		t.Errorf("got %.60s", spell(merged))
+	}
+	if copies := int(after.TotalAlloc-before.TotalAlloc) / len(document); copies > 10 {
+		t.Errorf("the merge took the memory of %d rows", copies)
+	}
+}
+
+func TestAChangeReplacesEarlierOverlays(t *testing.T) {
+	row, overlay := origin.Change{Key: "r:1", Row: []byte(`{"n":1,"a":1}`)}, origin.Change{Key: "r:1", Op: origin.Invalidate, Row: []byte(`{"n":2}`)}
+	other, stray := origin.Change{Key: "r:1", Row: []byte(`{"n":3,"a":3}`)}, origin.Change{Key: "r:1", Op: origin.Invalidate, Row: []byte(`{"z":2}`)}
+	for want, changes := range map[string][]origin.Change{
+		`r:1={"n":3,"a":3}`: {row, overlay, other},
+		`r:1={"n":2,"a":3}`: {row, overlay, other, overlay},
+		`r:1=?`:             {row, overlay, stray, overlay},
+	} {
+		if got := spell(mergeChanges(changes)); got != want {
+			t.Errorf("%s became %s, want %s", spell(changes), got, want)
 		}
 	}
 }

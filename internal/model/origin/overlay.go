@@ -14,24 +14,50 @@ func (c *Change) BuildsOnEntry() bool { return c.Op == Edit || c.HasOverlay() }
 // Overlay appends a row to dst, with an overlay's columns in place of its own. Both are JSON objects, with their columns in one order.
 // It fails if the row lacks one of those columns, or would be too large.
 func Overlay(dst, row, overlay []byte) (_ []byte, ok bool) {
-	columns, isRow := columnsOf(row)
-	changed, isOverlay := columnsOf(overlay)
-	if !isRow || !isOverlay {
+	columns, ok := SplitColumns(row)
+	if !ok || !columns.Lay(overlay) {
 		return dst, false
 	}
-	start := len(dst)
-	dst = append(dst, '{')
-	for len(columns) > 0 {
+	return columns.AppendRow(dst)
+}
+
+// Columns are the names and values of a row or an overlay, whose memory they share. Overlays are laid over them without a look at the other values.
+type Columns [][]byte
+
+// SplitColumns fails unless it is given an object.
+func SplitColumns(row []byte) (split Columns, ok bool) {
+	rest, ok := columnsOf(row)
+	for ok && len(rest) > 0 {
 		var column []byte
-		if column, columns = cutColumn(columns); bytes.HasPrefix(changed, column[:stringEnd(column, 0)]) {
-			column, changed = cutColumn(changed)
-		}
-		if dst = append(dst, column...); len(columns) > 0 {
-			dst = append(dst, ',')
+		column, rest = cutColumn(rest)
+		split = append(split, column)
+	}
+	return split, ok
+}
+
+// Lay puts an overlay's columns in place of these. It fails if one of them has no place, and these are then of no use.
+func (c Columns) Lay(overlay []byte) (ok bool) {
+	changed, ok := columnsOf(overlay)
+	for i, column := range c {
+		if bytes.HasPrefix(changed, column[:stringEnd(column, 0)]) {
+			c[i], changed = cutColumn(changed)
 		}
 	}
+	return ok && len(changed) == 0
+}
+
+// AppendRow appends the columns as an object. It fails if that is too large.
+func (c Columns) AppendRow(dst []byte) (_ []byte, ok bool) {
+	start := len(dst)
+	dst = append(dst, '{')
+	for i, column := range c {
+		if i > 0 {
+			dst = append(dst, ',')
+		}
+		dst = append(dst, column...)
+	}
 	dst = append(dst, '}')
-	return dst, len(changed) == 0 && len(dst)-start <= MaxRowBytes
+	return dst, len(dst)-start <= MaxRowBytes
 }
 
 // columnsOf returns what lies between an object's braces.
