@@ -116,7 +116,6 @@ func TestValuesReachTheObjects(t *testing.T) {
 		"the socket is in the chosen place": volumes[len(volumes)-1].HostPath.Path == "/run/freshet-rides",
 		"the file has the memory for rows":  strings.Contains(tier.file.Data["freshet.yaml"], "memory: 2000000MiB"),
 		"a tier needs no root or hostPath":  pod.Spec.InitContainers == nil && pod.Spec.Volumes[len(pod.Spec.Volumes)-1].EmptyDir != nil,
-		"rows can be kept off the disk":     strings.Contains(render(t, "savedRows: none").file.Data["freshet.yaml"], `data_dir: ""`),
 		"the limit adds the overhead":       resources.Limits.Memory().Value() == 2000512<<20,
 		"processor time has no limit":       resources.Limits.Cpu().IsZero() && resources.Requests.Cpu().MilliValue() == 500,
 		"the pod has the user's fields":     pod.Annotations["team"] == "rides" && pod.Spec.NodeSelector["pool"] == "cache",

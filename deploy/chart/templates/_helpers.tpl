@@ -11,12 +11,15 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
   "http" ":7500" "http_advertise" "${POD_IP}:7500"
   "peer" ":7600" "peer_advertise" "${POD_IP}:7600"
   "memory" (printf "%dMiB" (int .Values.memoryMiB))
-  "data_dir" (ternary "" "/var/lib/freshet" (eq .Values.savedRows "none"))
+  "data_dir" "/var/lib/freshet"
   "local" (ternary "/run/freshet/node.sock" "" (eq .Values.mode "local")) }}
 {{- range keys $own }}
   {{- if hasKey $.Values.config . }}
     {{- fail (printf "config.%s is set by the chart; remove it, and see values.yaml" .) }}
   {{- end }}
+{{- end }}
+{{- if eq .Values.savedRows "none" }}
+  {{- $_ := unset $own "data_dir" }}
 {{- end }}
 {{- /* Helm reads "!env NAME" as the text NAME. */}}
 {{- $secrets := dict }}
