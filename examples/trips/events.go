@@ -50,8 +50,12 @@ func eventOf(trip *Trip, err error) string {
 	if errors.Is(err, freshet.ErrNotCurrent) {
 		return "event: stale\ndata: waiting for the cache\n\n"
 	} else if err != nil {
+		name := "stale"
+		if errors.Is(err, freshet.ErrWriteLost) {
+			name = "lost" // The session is told only once.
+		}
 		_, reason := explain(err)
-		return "event: stale\ndata: " + reason + "\n\n"
+		return "event: " + name + "\ndata: " + reason + "\n\n"
 	}
 	text, _ := json.Marshal(trip) // It holds only numbers and strings.
 	return fmt.Sprintf("event: trip\ndata: %s\n\n", text)

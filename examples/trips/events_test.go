@@ -18,7 +18,7 @@ import (
 
 // onlooker shows the trip's page in a frame, and tells the test what that says.
 const onlooker = `<iframe src="/riders/1/trips/2/live"></iframe><script>
-setInterval(() => fetch("/says?text=" + encodeURIComponent(frames[0].document.getElementById("status")?.textContent)), 20)
+setInterval(() => fetch("/says?text=" + encodeURIComponent(frames[0].document.body?.innerText.trim())), 20)
 </script>`
 
 func TestABrowserFollowsATripAndSaysWhenItIsNotCurrent(t *testing.T) {
@@ -73,4 +73,9 @@ func TestABrowserFollowsATripAndSaysWhenItIsNotCurrent(t *testing.T) {
 	shows("riding (may be out of date)")
 	set(Done)
 	shows("done")
+	cache.Fail("trips:1:2", freshet.ErrWriteLost)
+	_, loss := explain(freshet.ErrWriteLost)
+	shows("done (may be out of date)\n\n" + loss)
+	set(Riding)
+	shows("riding\n\n" + loss)
 }
