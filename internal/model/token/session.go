@@ -33,6 +33,8 @@ type Sent struct {
 	Text string
 	// read numbers the read, from 1.
 	read uint64
+	// heard is the session's lostFrom after a loss that this read has itself reported.
+	heard uint64
 }
 
 // maxLayers bounds what a session with many reads under way holds, and the work of an answer.
@@ -87,7 +89,7 @@ func (s *Session) Begin() Sent {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.reads++
-	return Sent{s.text(), s.reads}
+	return Sent{Text: s.text(), read: s.reads}
 }
 
 // Carry is Begin for a request to another service, which gets the notes too.
@@ -95,7 +97,7 @@ func (s *Session) Carry() Sent {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.reads++
-	return Sent{s.withNotes(func(Part) bool { return false }), s.reads}
+	return Sent{Text: s.withNotes(func(Part) bool { return false }), read: s.reads}
 }
 
 // Add makes the session cover another token. After an error it is as it was.
@@ -147,8 +149,8 @@ func (s *Session) Advance(sent Sent, next []byte) (stands bool) {
 }
 
 // Forget is Advance for a read that was told of a lost write. The parts that the node took out stay
-// out, though the answers of other reads under way still have them.
-func (s *Session) Forget(sent Sent, next []byte) {
+// out, though the answers of other reads under way still have them. It returns what a watch goes on with.
+func (s *Session) Forget(sent Sent, next []byte) Sent {
 	text, lost := string(next), map[string]struct{}{}
 	for part := range strings.SplitSeq(sent.Text, ",") {
 		lost[nameOf(part)] = struct{}{}
@@ -159,12 +161,13 @@ func (s *Session) Forget(sent Sent, next []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if h := s.held; h != nil {
-		if sent.read < h.lostFrom {
+		s.reads++ // so that each report has its own lostFrom
+		if h.lostSince(sent) {
 			for part := range lost {
 				h.lost[part] = struct{}{}
 			}
 		} else {
-			h.lost = lost
+			h.lost, sent.heard = lost, s.reads+1
 		}
 		h.lostFrom = s.reads + 1
 		h.noteReported(sent.Text, next)
@@ -173,14 +176,24 @@ func (s *Session) Forget(sent Sent, next []byte) {
 		}
 	}
 	s.replace(sent, text)
+	return sent
 }
+
+// LostSince reports whether another read has told the session of a lost write since this one began.
+func (s *Session) LostSince(sent Sent) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.held != nil && s.held.lostSince(sent)
+}
+
+func (h *holdings) lostSince(sent Sent) bool { return max(sent.read, sent.heard) < h.lostFrom }
 
 // replace reports whether it took all of next.
 func (s *Session) replace(sent Sent, next string) bool {
 	kept := next
 	if h := s.held; h != nil {
 		h.layers = slices.DeleteFunc(h.layers, func(l layer) bool { return l.from <= sent.read })
-		if sent.read < h.lostFrom {
+		if h.lostSince(sent) {
 			kept = without(next, h.lost)
 		}
 	}
