@@ -61,7 +61,7 @@ One session read one row 500 times from idle local servers, in three rounds, on 
 
 ## What is left
 
-- While no running node has followed its successor, an old primary passes for the only one with a session whose token names nothing of that successor. A healthy primary gives the same answers, and to refuse both would leave no way back to SQL.
+- While no node has told a process of its successor, an old primary in the primary's pool passes for the only one with a session whose token names nothing of that successor. A healthy primary gives the same answers, and to refuse both would leave no way back to SQL.
 - Nothing records a witness, since that is a write. So with no node and a share of 0, a session that has only read gets a needless `ErrWriteLost` after a crash, or after the restart of a run that wrote nothing.
 - A commit with `synchronous_commit` off shows before its flush, and a quiet server may not flush for 15 s. So `freshet.flushed` is kept, which then logs an empty message with no transaction id.
 - After a restart or a promotion, the primary takes all queries until a cached table is written.
@@ -72,7 +72,7 @@ These add to [the manual](../docs/adopting.md#4-ramp). `rollout` asks the lent c
 
 - A replica answers if it has all that the session wrote or saw, and is under 1.5 s behind. It must be streaming from the primary, and that must answer, and have written a cached table since it started.
 - A primary answers if it shows all that the session saw in Freshet or on a replica. While no node runs, a long statement that writes a cached table can keep it from telling.
-- An old primary that still runs answers only if neither the token nor a running node has met its successor. Otherwise its connection is closed.
+- A server that is not in recovery answers only if it is admitted or proved, and the primary's pool leads to it. An old primary answers only if neither the token nor a node has named its successor. Otherwise its connection is closed, as is one in [another database](bugs/F171.md).
 - An answer waits until what it showed is flushed, and under `acks: quorum` until the quorum holds it. `rollout` writes no data and takes no transaction id, but a quiet primary may log an empty message to flush.
 - A session that the primary has answered stays there for as long as it reads more often than the replicas lag.
 - Only nodes can tell a primary's crash or failover from a restore, for what a session has only read. If they give no verdict, the read is refused. At a share of 0 it gets `ErrWriteLost` instead, if no node answers or the primary is over 10 s old.

@@ -180,9 +180,9 @@ func (q lentQuery[Answer, Tx]) borrow(ctx context.Context, v *vetting, begin poo
 		return answer, nil, unfitServer{err}
 	}
 	var unfit error
-	defer func() { lent.end(lending, errors.Is(unfit, errDeposed)) }()
+	defer func() { lent.end(lending, errors.Is(unfit, errDeposed) || errors.Is(unfit, errStranger)) }()
 
-	server, unfit := v.admit(lending, lent.ask)
+	server, unfit := v.admit(lending, lent.ask, hasAlternative)
 	silence.Stop()
 	if unfit = errors.Join(unfit, lending.Err()); unfit != nil {
 		return answer, nil, unfitServer{unfit}

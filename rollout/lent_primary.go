@@ -60,7 +60,7 @@ func (v *vetting) admitPrimary(ctx context.Context, ask Primary, here sight) (le
 	ctx, cancel := context.WithTimeout(ctx, bound)
 	defer cancel()
 	p := &lentPrimary{vetting: v, known: v.shard.primaryOf(here.log)}
-	if last := p.known.last.Load(); last != nil && last.epoch == here.epoch {
+	if last := p.known.last.Load(); last != nil && last.epoch == here.epoch && !last.Unadmitted {
 		p.before = *last
 	} else if err := p.describe(ctx, ask, &p.before); err != nil {
 		return nil, err

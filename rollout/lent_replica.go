@@ -58,7 +58,10 @@ func (v *vetting) learnBound(ctx context.Context) (err error) {
 // admitReplica takes the note of the primary's run, on that run's timeline, as evidence that a replica's positions are in that run's log.
 func (v *vetting) admitReplica(ctx context.Context, ask Primary, here sight) (lentServer, error) {
 	primary, known := v.shard.primary.runs.askedSince(v.horizon())
-	if !known || here.log != primary.log() {
+	switch {
+	case known && here.log.catalog != primary.catalog:
+		return nil, errStranger
+	case !known || here.log != primary.log():
 		return nil, errUnrelated
 	}
 	if err := v.checkPrimary(primary); err != nil {

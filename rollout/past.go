@@ -23,6 +23,8 @@ type past struct {
 	// Recovered says that the run began with a recovery, or as a replica. Age is the least time for which it has been a primary.
 	Recovered bool
 	Age       time.Duration
+	// Unadmitted says that the interlock holds its writes, so another server may still be taking them.
+	Unadmitted bool
 }
 
 // lastNote returns the place of a run's last note, or -1.

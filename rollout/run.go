@@ -21,6 +21,7 @@ type run struct {
 	badge       keyspace.Badge
 	incarnation token.Incarnation
 	database    token.Database
+	catalog     databaseOID
 	epoch       keyspace.Epoch
 	routes      routes
 	end         wal.Position
@@ -35,7 +36,8 @@ type run struct {
 const (
 	runSQL = `SELECT id, coalesce(badge, 0), (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint,
   ('x' || pg_walfile_name('0/1'))::bit(32)::bigint, (pg_current_wal_insert_lsn() - '0/0')::bigint, (pg_current_wal_flush_lsn() - '0/0')::bigint,
-  epoch, coalesce(freshet.database_id(), 0)::bigint, freshet.history()::text, pg_current_snapshot()::text
+  epoch, coalesce(freshet.database_id(), 0)::bigint, freshet.history()::text, pg_current_snapshot()::text,
+  ` + databaseOIDSQL + `
 FROM freshet.shard LEFT JOIN freshet.badge b ON b.shard = id`
 
 	setUpSQL = `SELECT to_regclass('freshet.shard') IS NOT NULL, to_regproc('freshet.history') IS NOT NULL`
@@ -93,11 +95,11 @@ func unlessNoSetUp(ctx context.Context, ask Primary, failure error) error {
 // askAbout gives all of a run but its routes.
 func askAbout(ctx context.Context, ask Primary, want int) (run, error) {
 	var (
-		shard, badge, booted, timeline, end, flushed, epoch, database int64
-		snapshot                                                      string
+		shard, badge, booted, timeline, end, flushed, epoch, database, catalog int64
+		snapshot                                                               string
 	)
 	history, asked := "{}", time.Now()
-	switch err := ask(ctx, runSQL, &shard, &badge, &booted, &timeline, &end, &flushed, &epoch, &database, &history, &snapshot); {
+	switch err := ask(ctx, runSQL, &shard, &badge, &booted, &timeline, &end, &flushed, &epoch, &database, &history, &snapshot, &catalog); {
 	case err != nil:
 		return run{}, err
 	case int(shard) != want:
@@ -106,7 +108,7 @@ func askAbout(ctx context.Context, ask Primary, want int) (run, error) {
 	now := run{
 		badge: keyspace.Badge(badge), incarnation: token.IncarnationOf(origin.ServerTime(booted)), database: token.Database(database), epoch: keyspace.Epoch(epoch),
 		end: wal.Position{Timeline: wal.Timeline(timeline), LSN: wal.LSN(max(end, flushed))}, flushed: wal.LSN(flushed), snapshot: snapshot,
-		asked: asked, at: time.Now(), commits: new(commits),
+		catalog: databaseOID(catalog), asked: asked, at: time.Now(), commits: new(commits),
 	}
 	err := json.Unmarshal([]byte(history), &now.past)
 	now.began = now.at.Add(-max(now.Age, 0))
@@ -235,7 +237,7 @@ func (rs *runs) askedSince(earliest time.Time) (run, bool) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	for _, r := range rs.past {
-		if r.asked.After(earliest) && r.sameRun(rs.newest) {
+		if r.asked.After(earliest) && r.log() == rs.newest.log() && !r.Unadmitted {
 			return r, true
 		}
 	}

@@ -17,7 +17,9 @@ import (
 // A lent connection is held to the rules of a node, by what it says itself:
 //
 //  1. Before the query, its server shows all that the token names, and all that the staleness bound asks for. Nodes shed what that bound implies.
-//  2. It follows the primary that the nodes have a proof of, if they have one, and no earlier primary than they or the token name.
+//  2. It is, or follows, the primary that the nodes have a proof of. With no proof, that must be an admitted one,
+//     which the primary's pool leads to, and no earlier than any that the token names or a node has named.
+//     It is in the database that the primary's pool leads to.
 //  3. After the query, its position goes into the token, once no proof of a node's can fall short of that position.
 
 // vetting applies those rules to one read.
@@ -77,11 +79,13 @@ func (v *vetting) checkOwner(ctx context.Context) error {
 }
 
 var (
-	errElsewhere = errors.New("the key is not on that shard; pass the pools of the one that has it")
-	errDeposed   = errors.New("a pool leads to a primary that has been replaced, or to its replica; stop that server")
-	errTwo       = errors.New("the nodes hear two primaries, and can prove neither; stop the old one")
-	errUnproved  = errors.New("what the session wrote or saw has survived, but no node says that this server is the one that has it")
-	errChanged   = errors.New("a move or a restore came between two questions")
+	errElsewhere  = errors.New("the key is not on that shard; pass the pools of the one that has it")
+	errDeposed    = errors.New("a pool leads to a primary that has been replaced, or to its replica; stop that server")
+	errUnadmitted = errors.New("the server is a copy or has been promoted, and has not been admitted; see freshet status")
+	errStranger   = errors.New("a pool of replicas leads to a server or a database that the primary's pool does not, and that is no replica of it")
+	errTwo        = errors.New("the nodes hear two primaries, and can prove neither; stop the old one")
+	errUnproved   = errors.New("what the session wrote or saw has survived, but no node says that this server is the one that has it")
+	errChanged    = errors.New("a move or a restore came between two questions")
 )
 
 // sight is what a connection says of its server.
@@ -94,25 +98,32 @@ type sight struct {
 	replayed, received wal.LSN
 }
 
-// logName tells one primary's log from every other.
+// logName tells one primary's log from every other, and one database in that log.
 type logName struct {
 	run      token.Incarnation
 	timeline wal.Timeline
+	catalog  databaseOID
 }
 
-func (r run) log() logName { return logName{r.incarnation, r.end.Timeline} }
+// databaseOID is the same on a primary and its replicas. A connection keeps it when its database is renamed.
+type databaseOID uint32
+
+const databaseOIDSQL = `(SELECT oid::bigint FROM pg_database WHERE datname = current_database())`
+
+func (r run) log() logName { return logName{r.incarnation, r.end.Timeline, r.catalog} }
 
 // With a constant argument, the planner would call pg_walfile_name on a replica too, where it fails.
 const sightSQL = `SELECT id, epoch, pg_is_in_recovery(),
   coalesce(pg_last_wal_replay_lsn() - '0/0', 0)::bigint, coalesce(pg_last_wal_receive_lsn() - '0/0', 0)::bigint,
   CASE WHEN pg_is_in_recovery() THEN coalesce(freshet.followed_timeline(), 0) ELSE ('x' || pg_walfile_name(pg_current_wal_lsn()))::bit(32)::bigint END,
   CASE WHEN pg_is_in_recovery() THEN coalesce(pg_sequence_last_value(freshet.note_field(freshet.notes_made(), 'booted')), 0)
-    ELSE (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint END
+    ELSE (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint END,
+  ` + databaseOIDSQL + `
 FROM freshet.shard`
 
 func askSight(ctx context.Context, ask Primary, want int) (s sight, _ error) {
-	var shard, epoch, replayed, received, timeline, booted int64
-	switch err := ask(ctx, sightSQL, &shard, &epoch, &s.isReplica, &replayed, &received, &timeline, &booted); {
+	var shard, epoch, replayed, received, timeline, booted, catalog int64
+	switch err := ask(ctx, sightSQL, &shard, &epoch, &s.isReplica, &replayed, &received, &timeline, &booted, &catalog); {
 	case notSetUp(err):
 		return s, fmt.Errorf("run the SQL of this release's freshet setup there: %w", err)
 	case err != nil:
@@ -121,18 +132,21 @@ func askSight(ctx context.Context, ask Primary, want int) (s sight, _ error) {
 		return s, errMisplaced
 	}
 	s.epoch, s.replayed, s.received = keyspace.Epoch(epoch), wal.LSN(replayed), wal.LSN(received)
-	s.log = logName{token.IncarnationOf(origin.ServerTime(booted)), wal.Timeline(timeline)}
+	s.log = logName{token.IncarnationOf(origin.ServerTime(booted)), wal.Timeline(timeline), databaseOID(catalog)}
 	return s, nil
 }
 
-// admit fails unless a connection's server may run the query. It goes by what the server is, and not by the pool that has led to it.
-func (v *vetting) admit(ctx context.Context, ask Primary) (lentServer, error) {
+// admit fails unless a connection's server may run the query. Any pool may lead to a primary or to a replica.
+func (v *vetting) admit(ctx context.Context, ask Primary, ofReplicas bool) (lentServer, error) {
 	here, err := askSight(ctx, ask, v.shard.primary.shard)
 	if err != nil {
 		return nil, err
 	}
 	if here.isReplica {
 		return v.admitReplica(ctx, ask, here)
+	}
+	if primary, known := v.shard.primary.runs.askedSince(v.horizon()); ofReplicas && (!known || here.log != primary.log()) {
+		return nil, errStranger
 	}
 	return v.admitPrimary(ctx, ask, here)
 }
@@ -147,7 +161,7 @@ func (v *vetting) proved(log logName) (this, another bool) {
 	return this, another
 }
 
-// followed returns the last primary that each node has known, which may be down by now.
+// followed returns the last primary that each node has known, which may be down by now, as may the node.
 func (v *vetting) followed() []token.Primary {
 	return v.insides.Primaries(keyspace.Shard(v.shard.primary.shard))
 }
@@ -167,6 +181,8 @@ func (v *vetting) checkPrimary(r run) error {
 		return nil
 	case slices.ContainsFunc(v.own, ofSuccessor), slices.ContainsFunc(v.followed(), isSuccessor):
 		return errDeposed
+	case r.Unadmitted:
+		return errUnadmitted
 	case v.insides.Split(r.routes.shard):
 		return errTwo
 	}

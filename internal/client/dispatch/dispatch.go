@@ -26,8 +26,10 @@ import (
 
 	"github.com/freshet/freshet/internal/client/bell"
 	"github.com/freshet/freshet/internal/client/link"
+	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/striped"
+	"github.com/freshet/freshet/internal/model/token"
 )
 
 // The ways in which a read fails, besides its context's. Package freshet explains each.
@@ -137,6 +139,8 @@ type Dispatcher struct {
 	admitting bool
 	// train is a connection of the last turn, behind whose unanswered writes reads gather.
 	train *conn
+	// latestPrimaries outlast the connections that have named them.
+	latestPrimaries map[keyspace.Shard]token.Primary
 	// calls are those that have been admitted and have not ended.
 	calls   []watched
 	spare   []*call

@@ -120,7 +120,7 @@ func (r *receiver) handle(frame wire.Frame) error {
 		r.conn.split, err = wire.ParseSplit(frame.Body)
 		return err
 	case wire.KindPrimaries:
-		return r.conn.notePrimaries(frame.Body)
+		return r.notePrimaries(r.conn, frame.Body)
 	case wire.KindPong:
 		r.conn.ponged(r.now)
 		r.conn.node.load = wire.ParsePong(frame.Body)

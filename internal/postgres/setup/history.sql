@@ -31,7 +31,7 @@ BEGIN
     restored := -1;
   END IF;
   RETURN json_build_object('Notes', freshet.runs(), 'Restored', greatest(restored, 0), 'Restoring', restored < 0, 'Mark', freshet.restore_mark(),
-    'Recovered', pg_last_wal_replay_lsn() IS NOT NULL, 'Age', (extract(epoch FROM clock_timestamp() - began) * 1e9)::bigint);
+    'Unadmitted', freshet.unadmitted(), 'Recovered', pg_last_wal_replay_lsn() IS NOT NULL, 'Age', (extract(epoch FROM clock_timestamp() - began) * 1e9)::bigint);
 END
 $$;
 
