@@ -15,7 +15,8 @@ LINT_VERSION = v2.16.0
 GOLANGCI_LINT ?= $(shell command -v golangci-lint || echo $(GO) run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION))
 
 .PHONY: build binary postgres compiled tools compare compare-hits audit demo lint lint-when-idle dist clean $(CLIENT_CHECKS)
-.PHONY: test test-all test-rest test-quick test-servers test-packages test-e2e test-simulator test-simulator-race test-flaws
+.PHONY: test test-all test-shared test-alone test-race test-quick test-servers test-all-servers test-simulations
+.PHONY: test-packages test-e2e test-simulator test-simulator-race test-flaws
 .PHONY: test-surroundings test-bench test-releases test-chart test-clients test-baseline
 
 # Builds bin/freshet. Only the sandbox needs PostgreSQL, so the lack of one is no failure here.
@@ -30,60 +31,78 @@ postgres: binary
 	@scripts/get-postgres bin/freshet
 
 CORES := $(shell nproc 2>/dev/null || echo 2)
-# Many tests have servers of their own. These limits leave some cores idle, since a stalled server fails its test.
-PACKAGES_AT_ONCE ?= $(shell echo $$(($(CORES) < 9 ? 2 : $(CORES) / 3)))
-TESTS_AT_ONCE ?= $(shell echo $$(($(CORES) < 6 ? 2 : $(CORES) / $(if $(RACE),4,3))))
-# An end-to-end test runs up to a dozen processes, which under the race detector use about one core.
-CLUSTERS_AT_ONCE ?= $(shell echo $$(($(CORES) < 4 ? 2 : $(CORES) * $(if $(RACE),5,6) / 8)))
-JOBS_AT_ONCE ?= $(shell echo $$(($(CORES) < 16 ? 1 : $(CORES) / 4)))
+# Tests of real servers mostly wait. These limits leave about a third of the cores to the simulator, since a stalled server fails its test.
+PACKAGES_AT_ONCE ?= $(shell echo $$(($(CORES) < 4 ? 2 : 2 + $(CORES) / 4)))
+TESTS_AT_ONCE ?= $(shell echo $$(($(CORES) < 4 ? 2 : 3 + $(CORES) / 6)))
+# An end-to-end test runs up to a dozen processes, which use half a core, or under the race detector a whole one.
+CLUSTERS_AT_ONCE ?= $(shell echo $$(($(CORES) < 4 ? 2 : $(CORES) * $(if $(filter -race,$(TESTFLAGS)),5,9) / 8)))
+JOBS_AT_ONCE ?= $(shell echo $$(($(CORES) < 4 ? 1 : 1 + $(CORES) / 4)))
 
 # Both run every target that they are given, and fail if any does. Side by side, a command's output is printed when it ends.
 AGAIN = $(MAKE) --no-print-directory --old-file=postgres
-side-by-side = $(AGAIN) --keep-going --jobs=$(JOBS_AT_ONCE) --output-sync=line $(1)
-in-turn = failed=0; for target in $(1); do $(AGAIN) $$target || failed=1; done; exit $$failed
+side-by-side = $(AGAIN) --keep-going --jobs=$(1) --output-sync=line $(2)
+in-turn = failed=0; for target in $(1); do \
+	began=$$(date +%s); $(AGAIN) $$target || failed=1; echo "=== $$target took $$(($$(date +%s) - began)) s"; done; exit $$failed
 
-# TESTFLAGS=-race adds the race detector.
-RACE = $(filter -race,$(TESTFLAGS))
-GO_TEST = $(GO) test -timeout 120m $(if $(CI),-exec '$(CURDIR)/scripts/in-own-session')
+# RACE=-race adds the race detector to all but the end-to-end tests and the simulator, for which there is test-race.
+RACE ?=
+# Go's cache of results would not notice a change to a program that a test builds or starts. A hang prints its stacks at the timeout.
+TIMEOUT ?= $(if $(CI),40m,120m)
+GO_TEST = $(GO) test -count=1 -timeout $(TIMEOUT) $(if $(CI),-exec '$(CURDIR)/scripts/in-own-session')
 # Runs a command in the processor time that the tests of real servers leave.
 WHEN_IDLE = $(if $(shell command -v chrt),chrt --idle 0,nice -n 19)
 # The simulator fills every core, but its clock is virtual.
-SIMULATE = $(WHEN_IDLE) $(GO) test -timeout 120m
+SIMULATE = $(WHEN_IDLE) $(GO) test -timeout $(if $(CI),60m,120m)
 
 # Checks safety and counts. No test asserts speed.
 test: compiled
-	+@$(call side-by-side,test-servers test-simulator test-flaws)
+	+@$(call side-by-side,2,test-servers test-simulations)
 
+# CI adds the linters with BESIDE=lint-when-idle.
 test-all: postgres
-	+@$(call in-turn,test test-rest)
+	+@$(call side-by-side,2,compiled tools)
+	+@$(call in-turn,test-shared test-alone)
 
-# What test-all adds to test.
-test-rest: compiled tools
-	+@$(call in-turn,test-surroundings test-bench)
+# What computes runs beside what waits.
+test-shared:
+	+@$(call side-by-side,3,test-all-servers test-simulations $(BESIDE))
+
+test-servers: postgres
+	+@$(call in-turn,test-packages test-e2e)
+
+test-all-servers: postgres
+	+@$(call in-turn,test-packages test-e2e test-surroundings)
+
+test-simulations:
+	+@$(call in-turn,test-simulator test-flaws)
+
+# These need spare cores.
+test-alone: postgres
+	+@$(call in-turn,test-bench)
+
+# What is too slow under the race detector for 8 cores. It takes about 10 minutes on 32.
+test-race: postgres
+	+@$(call side-by-side,2,test-e2e test-simulator-race) TESTFLAGS='-race $(TESTFLAGS)'
 
 # Fills Go's cache with what the tests will build, so that no compiler takes the cores from a running server.
 compiled: postgres
 	$(GO) list -export -deps -test $(RACE) ./... >/dev/null
-	$(GO) list -export -deps ./cmd/freshet >/dev/null
+	$(GO) list -export -deps -test ./cmd/freshet ./test/e2e ./internal/postgres/setup >/dev/null
 	$(GO) list -export -deps -trimpath ./cmd/freshet >/dev/null
 
-# Installs what test-rest needs, in turn, since the installers share a cache. Needs npm, and micromamba, mamba or conda.
+# Installs what test-all needs, in turn, since the installers share a cache. Needs npm, and micromamba, mamba or conda.
 tools: postgres
 	for release in $(OLDER_POSTGRES); do scripts/with-postgres $$release true || exit; done
 	scripts/with-helm true
 	test/clients/run -run '^$$'
 
-# Each of these two takes most of the cores.
-test-servers: postgres
-	+@$(call in-turn,test-packages test-e2e)
-
 # The slowest packages come first.
 SLOWEST = $(addprefix ./,internal/postgres/setup internal/cluster internal/client/dispatch internal/cache test/goclient internal/cache/fresh \
 	internal/client/web internal/keeper internal/postgres/probe internal/edge internal/postgres/fill internal/lab/sandbox rollout)
 test-packages: postgres
-	$(GO_TEST) -p $(PACKAGES_AT_ONCE) -parallel $(TESTS_AT_ONCE) $(TESTFLAGS) \
+	$(GO_TEST) -p $(PACKAGES_AT_ONCE) -parallel $(TESTS_AT_ONCE) $(RACE) $(TESTFLAGS) \
 		$$($(GO) list $(SLOWEST) ./... | grep -Ev '/(lab/sim|lab/bench|test/e2e)$$')
-	$(GO) test -C test/audit $(TESTFLAGS) ./...
+	$(GO) test -C test/audit $(RACE) $(TESTFLAGS) ./...
 
 test-e2e: postgres
 	$(GO_TEST) -parallel $(CLUSTERS_AT_ONCE) $(TESTFLAGS) ./test/e2e
@@ -103,11 +122,11 @@ test-flaws:
 	$(GO) test -tags freshet_flaws -run '^($(FLAW_TESTS))$$' $(filter-out ./internal/lab/sim/,$(sort $(addprefix ./,$(dir $(FLAW_FILES)))))
 
 test-surroundings: postgres
-	+@$(call side-by-side,test-clients $(CLIENT_CHECKS) test-releases test-chart $(if $(RACE),test-simulator-race))
+	+@$(call side-by-side,$(JOBS_AT_ONCE),test-releases $(CLIENT_CHECKS) test-clients test-chart)
 
 # Short runs of the bench. They assert no speed, but a run that keeps time shows the most, so they get the machine to themselves.
 test-bench: postgres
-	$(GO_TEST) -parallel $(CLUSTERS_AT_ONCE) $(TESTFLAGS) ./internal/lab/bench
+	$(GO_TEST) -parallel $(CLUSTERS_AT_ONCE) $(RACE) $(TESTFLAGS) ./internal/lab/bench
 
 # The rules of a read and of a proof, and a few seeds of each simulated fault. Needs no PostgreSQL.
 test-quick:
@@ -117,11 +136,11 @@ test-quick:
 test-releases: $(addprefix test-release-,$(OLDER_POSTGRES))
 
 test-release-%:
-	scripts/with-postgres $* $(GO_TEST) -count=1 -parallel $(TESTS_AT_ONCE) $(filter-out -race,$(TESTFLAGS)) ./internal/postgres/setup
+	scripts/with-postgres $* $(GO_TEST) -parallel $(TESTS_AT_ONCE) $(filter-out -race,$(TESTFLAGS)) ./internal/postgres/setup
 
-# Checks the Helm chart, and runs its pods as processes. Go's cache of results would not notice a change to the chart.
+# Checks the Helm chart, and runs its pods as processes.
 test-chart: postgres
-	cd test/chart && ../../scripts/with-helm $(GO_TEST) -count=1 $(TESTFLAGS) .
+	cd test/chart && ../../scripts/with-helm $(GO_TEST) $(RACE) $(TESTFLAGS) .
 
 # Runs stock Redis clients against a sandbox. Needs npm and micromamba.
 test-clients: postgres
