@@ -17,7 +17,7 @@ import (
 // The query may report that there is none by nil, pgx.ErrNoRows or sql.ErrNoRows.
 //
 // The query is lent a read-only transaction, on a replica if one will do. With Options.Shards, that server is shown to have all that the session
-// has written or seen, and every write that was acknowledged 2 s ago. If none is within 3 s, the error is freshet.ErrRefused.
+// has written or seen, and every write that was acknowledged 2 s ago. If none is within 3 s, the error is freshet.ErrRefused. Only ctx limits the query itself.
 //
 // The query may be called more than once, also on another goroutine and after GetOn has returned. So it must use only the
 // context and the transaction that it is given, and set no variable outside itself.
@@ -148,6 +148,16 @@ func refusal(shard *lender, cause error) error {
 // unfitServer is why one connection's server cannot answer a read. Another may, or the same one a moment later.
 type unfitServer struct{ error }
 
+var errSilent = errors.New("a pool gave no connection in time, or its server did not answer")
+
+// unfitBy keeps the end of a loan from passing for the end of the caller's context.
+func unfitBy(ctx, lending context.Context, cause error) error {
+	if lending.Err() != nil && ctx.Err() == nil {
+		cause = errSilent
+	}
+	return unfitServer{cause}
+}
+
 // try runs the query on one pool, and gives its answer only if that can stand.
 func (q lentQuery[Answer, Tx]) try(ctx context.Context, v *vetting, begin pool[Tx], hasAlternative bool) (none Answer, _ error) {
 	answer, server, err := q.borrow(ctx, v, begin, hasAlternative)
@@ -171,21 +181,26 @@ func (q lentQuery[Answer, Tx]) borrow(ctx context.Context, v *vetting, begin poo
 	// A deadline would not do here, since database/sql ends a transaction with the context that began it.
 	lending, cancel := context.WithCancel(ctx)
 	defer cancel()
-	silence := time.AfterFunc(spare(ctx, bound/2), cancel)
+	patience := spare(ctx, bound/2)
 	if !hasAlternative {
-		silence.Stop()
+		patience = max(patience, settleTime-time.Since(v.began))
 	}
+	silence := time.AfterFunc(patience, cancel)
+	defer silence.Stop()
 	lent, err := begin(lending)
 	if err != nil {
-		return answer, nil, unfitServer{err}
+		return answer, nil, unfitBy(ctx, lending, err)
 	}
 	var unfit error
-	defer func() { lent.end(lending, errors.Is(unfit, errDeposed) || errors.Is(unfit, errStranger)) }()
+	defer func() {
+		silence.Reset(bound / 2)
+		lent.end(lending, errors.Is(unfit, errDeposed) || errors.Is(unfit, errStranger))
+	}()
 
 	server, unfit := v.admit(lending, lent.ask, hasAlternative)
 	silence.Stop()
 	if unfit = errors.Join(unfit, lending.Err()); unfit != nil {
-		return answer, nil, unfitServer{unfit}
+		return answer, nil, unfitBy(ctx, lending, unfit)
 	}
 	answer, err = q.query(ctx, lent.tx)
 	if errors.Is(err, sql.ErrNoRows) {

@@ -131,9 +131,12 @@ func (s *session) judge(ctx context.Context, key string, parts []token.Part, own
 	var related []token.Part
 	worst := unrelated
 	for _, part := range parts {
-		// To ask about these too would send Freshet every read, at any share.
-		if s.isWitness(part) && part.Shard == owner.routes.shard && owner.has(part) && owner.routes.place(key).claim.Epoch <= part.Epoch {
-			continue
+		if s.isWitness(part) && part.Shard == owner.routes.shard {
+			// To ask about these too would send Freshet every read, at any share.
+			if owner.has(part) && owner.routes.place(key).claim.Epoch <= part.Epoch {
+				continue
+			}
+			part.Key = nil // This read's witness will replace it, so the verdict must hold for its own key too.
 		}
 		if standing := s.primaries.standing(ctx, part, key, owner); standing != unrelated {
 			related, worst = append(related, part), max(worst, standing)

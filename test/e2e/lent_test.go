@@ -305,6 +305,38 @@ func TestALentQueryHearsOfWhatAFailoverHasLost(t *testing.T) {
 	next.gets(&writer, "lost", "1", "1")
 }
 
+func TestALentQueryOfAnotherKeyDropsNoLostReadFromFreshet(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, asyncPair.with(busySchema+plainRole, busyTables))
+	s, session := c.shards[0], c.client.NewSession()
+	check(t, s.CatchUp(t.Context()))
+	heal := s.cutOff()
+	s.exec("INSERT INTO trips (rider, id, rev, flip) VALUES (7, 7, 7, true)")
+	c.reads(session.GetStrict, "trips:7:7", `{"rider":7,"id":7,"rev":7,"flip":true}`)
+	s.Primary().Kill()
+	heal()
+	check(t, s.Promote(t.Context(), s.Members[1]))
+	c.follows("trips:7:7", "")
+	pgxBorrower(t, c.client, balancerOf(t, s.Members[1])).gets(new(session.Token()), "lost", "1")
+}
+
+func TestALentQueryGivesUpASilentPrimary(t *testing.T) {
+	t.Parallel()
+	_, s, gone := withoutNodes(t, asyncPair)
+	borrowers := []borrower{pgxBorrower(t, gone, balancerOf(t, s.Primary())), sqlBorrower(t, gone, sqlPoolOf(t, s.Primary()))}
+	for _, b := range borrowers {
+		b.gets(new(string), "1")
+	}
+	s.Primary().Pause()
+	defer s.Primary().Resume()
+	for _, b := range borrowers {
+		ctx, cancel := context.WithCancel(t.Context()) // A deadline would shorten the read's waits.
+		defer time.AfterFunc(patience, cancel).Stop()
+		_, err := b.get(ctx)
+		check(t, complain(errors.Is(err, freshet.ErrRefused) && !errors.Is(err, context.Canceled), "got %v", err))
+	}
+}
+
 func TestALentQueryHearsOfARestoredDumpOnAReplicaToo(t *testing.T) {
 	t.Parallel()
 	_, s, gone := withoutNodes(t, asyncPair)
