@@ -3,6 +3,7 @@ package etcd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/url"
@@ -105,8 +106,9 @@ func (m Member) listenOn(addr string) []url.URL {
 	return []url.URL{{Scheme: "http", Host: addr}}
 }
 
-// Close stops the server. If it came from the function Start, its data is deleted.
+// Close stops the server, and returns once another can have its ports. If it came from the function Start, its data is deleted.
 func (s *Server) Close() error {
 	s.etcd.Close()
-	return s.cleanUp()
+	config := s.etcd.Config()
+	return errors.Join(ports.AwaitFree(config.ListenClientUrls[0].Host), ports.AwaitFree(config.ListenPeerUrls[0].Host), s.cleanUp())
 }

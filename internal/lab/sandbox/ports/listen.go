@@ -1,8 +1,10 @@
 package ports
 
 import (
+	"errors"
 	"net"
 	"syscall"
+	"time"
 )
 
 // Listen is net.Listen for a TCP port that is free again as soon as the listener is closed.
@@ -12,6 +14,17 @@ func Listen(addr string) (net.Listener, error) {
 		return nil, err
 	}
 	return listener{inner.(*net.TCPListener)}, nil
+}
+
+// AwaitFree is for a listener that a library has made and closed. A child that is being forked holds a copy until it runs its program.
+func AwaitFree(addr string) error {
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
+		if l, err := Listen(addr); err == nil {
+			return l.Close()
+		} else if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
+			return err
+		}
+	}
 }
 
 type listener struct{ *net.TCPListener }
