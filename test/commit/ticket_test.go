@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/stdlib"
 
 	"github.com/freshet/freshet"
@@ -233,6 +234,26 @@ func TestATicketAloneStillShowsWhatADeferredTriggerDoes(t *testing.T) {
 	defer shard.Replicas()[0].Resume()
 	go cancelWait(t, primary, l.conn.PgConn().PID())
 	l.expect(unacknowledged, deferred("SET LOCAL client_min_messages = error"))
+}
+
+// PostgreSQL's last check for a serialization failure comes after the warning of a weak commit.
+func TestAWeakCommitThatFailsIsNotCommitted(t *testing.T) {
+	t.Parallel()
+	shard, _ := startShard(t, 0, config.AcksPrimary)
+	const skewed = "SET LOCAL synchronous_commit = off; SELECT count(*) FROM trips"
+	ctx, l, rival := t.Context(), habitual(t, shard.Primary().DSN, false), pgtest.Connect(t, shard.Primary().DSN)
+	err := new(freshet.Session).WriteTx(ctx, l.conn, pgx.TxOptions{IsoLevel: pgx.Serializable}, func(tx *freshet.Tx) error {
+		_, errRead := tx.Exec(ctx, skewed)
+		_, errWrite := tx.Exec(ctx, insertTrip, lastTrip.Add(1))
+		return errors.Join(errRead, errWrite, pgx.BeginTxFunc(ctx, rival, pgx.TxOptions{IsoLevel: pgx.Serializable}, func(tx pgx.Tx) error {
+			_, errRead := tx.Exec(ctx, skewed)
+			_, errWrite := tx.Exec(ctx, insertTrip, lastTrip.Add(1))
+			return errors.Join(errRead, errWrite)
+		}))
+	})
+	if failure, _ := errors.AsType[*pgconn.PgError](err); !errors.Is(err, freshet.ErrNotCommitted) || failure == nil || failure.Code != "40001" {
+		t.Errorf("got %v", err)
+	}
 }
 
 // A query that is cancelled just after its COMMIT leaves its cursor open.

@@ -46,10 +46,11 @@ type commitReply struct {
 	ticket     string
 	durability string
 	// wrote says that the transaction had an id. That does not show that it logged anything.
-	wrote     bool
-	warning   string
-	committed bool
-	token     string
+	wrote bool
+	// warning says why a commit that has happened is not acknowledged. Weakness comes before the commit, which may yet fail.
+	warning, weakness string
+	committed         bool
+	token             string
 
 	// ended says that the commit's own query has. The primary listed synchronous standbys before it, and after it.
 	ended, listedBefore, listedAfter bool
@@ -79,6 +80,8 @@ func (r *commitReply) note(message pgproto3.BackendMessage) {
 		// triggers may warn too.
 		if m.SeverityUnlocalized != "WARNING" || (m.File != "syncrep.c" && m.Code != weakCommit) {
 			return
+		} else if m.Code == weakCommit {
+			r.weakness = m.Message
 		} else if !r.committed {
 			r.warning = m.Message
 		}
@@ -88,7 +91,7 @@ func (r *commitReply) note(message pgproto3.BackendMessage) {
 		if r.step == stepSavepoint || (r.step == stepTicket && strings.HasPrefix(tag, "SELECT")) {
 			r.step++
 		} else if tag == "COMMIT" {
-			r.step, r.committed = stepToken, true
+			r.step, r.committed, r.warning = stepToken, true, cmp.Or(r.warning, r.weakness)
 		}
 	case *pgproto3.ErrorResponse:
 		r.failure = pgconn.ErrorResponseToPgError(m)
