@@ -267,6 +267,8 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [W17](W17.md): A wrong entry could not be cleared
 - [W302](W302.md): A name that was pointed at another relation inherited a silent shard's check
 - [W305](W305.md): A mark still ended when its member restarted
+- [V801](V801.md): A watched key that was sent again stayed leased under lag
+- [V808](V808.md): A watched key that was sent again kept a replaced row as current
 - [W401](W401.md): Over a Unix socket, a row that always existed read as absent
 - [W403](W403.md): A snapshot took writes if its source's set-up came by a Unix socket
 - [W501](W501.md): A side copy was admitted because the primary had been restored to before its fork

@@ -11,7 +11,6 @@ import (
 	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/watching"
-	"github.com/freshet/freshet/internal/protocol"
 )
 
 const (
@@ -47,8 +46,10 @@ type set struct {
 	calledAt clock.Instant
 	waiting  *Call
 	events   []byte
-	count    int
+	queue    []queued
 	event    watching.Event
+	// owed has the keys of the watches that have taken another's place, and have had no event.
+	owed map[watching.ID][]byte
 
 	byID map[watching.ID]*watch
 	// all also has removed watches, until a round leaves them out.
@@ -79,7 +80,8 @@ type round struct {
 }
 
 func newSet(now clock.Instant, h *Hub, first *Call) *set {
-	s := &set{hub: h, name: first.Set, encode: first.Encode, byID: map[watching.ID]*watch{}, round: round{began: now}, lease: clock.Never, due: now}
+	s := &set{hub: h, name: first.Set, encode: first.Encode, byID: map[watching.ID]*watch{}, owed: map[watching.ID][]byte{},
+		round: round{began: now}, lease: clock.Never, due: now}
 	s.charge(setBytes + len(s.name.Chosen))
 	return s
 }
@@ -108,15 +110,18 @@ func (s *set) take(now clock.Instant, call *Call) {
 		s.reply(now)
 	}
 	s.next, s.calledAt, s.waiting = cmp.Or(call.Next, call.Sequence+1), now, call
+	last := make(map[watching.ID]*watching.Entry, len(call.Entries))
+	for i := range call.Entries {
+		last[call.Entries[i].ID] = &call.Entries[i]
+	}
+	if len(last) > 0 {
+		s.supersede(last)
+	}
 	if len(s.events) >= replyBytes {
 		s.reply(now) // The entries' refusals might not fit.
 	}
 	for i := range call.Entries {
-		e := &call.Entries[i]
-		if old := s.byID[e.ID]; old != nil {
-			s.remove(old)
-		}
-		if !e.Remove {
+		if e := &call.Entries[i]; !e.Remove && last[e.ID] == e {
 			s.add(now, e)
 		}
 	}
@@ -171,24 +176,9 @@ func (s *set) hurry(now clock.Instant, w *watch) {
 	}
 }
 
-func (s *set) tell(event watching.Event) {
-	before := len(s.events)
-	s.event = event // An address of the argument would put it on the heap.
-	s.events, s.count = s.encode(s.events, &s.event), s.count+1
-	s.event = watching.Event{}
-	s.charge(len(s.events) - before)
-}
-
 // hasRoom reports whether another event may be made. So a client that does not call costs little, and its lease runs out.
 func (s *set) hasRoom() bool {
 	return len(s.events) < replyBytes && !s.ended && (s.waiting != nil || s.hub.free() > 0)
-}
-
-func (s *set) reply(now clock.Instant) {
-	lease := min(s.lease, now.Add(protocol.Usable)).Add(-notice)
-	s.charge(-len(s.events))
-	s.waiting.Reply(Reply{Events: s.events, Count: s.count, Lease: lease})
-	s.waiting, s.events, s.count, s.renewed = nil, nil, 0, false
 }
 
 func (s *set) nextRound() clock.Instant {
@@ -212,7 +202,7 @@ func (s *set) serve(now clock.Instant) (work int) {
 	work += s.readSome(now, &s.unread)
 
 	due, busy := forgetAt, s.round.underWay || len(s.hinted)+len(s.unread) > 0
-	if replyAt := s.calledAt.Add(watching.LongestWait); s.waiting != nil && (s.count > 0 || s.renewed || now >= replyAt) {
+	if replyAt := s.calledAt.Add(watching.LongestWait); s.waiting != nil && (len(s.queue) > 0 || s.renewed || now >= replyAt) {
 		s.reply(now)
 	} else if s.waiting != nil {
 		due = replyAt
@@ -288,7 +278,7 @@ func (s *set) dissolve(now, forgetAt clock.Instant) (work int) {
 		return work
 	}
 	s.charge(-len(s.events))
-	s.all, s.byID, s.hinted, s.unread, s.events = nil, nil, nil, nil, nil
+	s.all, s.byID, s.hinted, s.unread, s.events, s.queue, s.owed = nil, nil, nil, nil, nil, nil, nil
 	if s.schedule(forgetAt); now >= forgetAt {
 		s.charge(-int(s.bytes))
 		heap.Remove(&s.hub.agenda, s.place)

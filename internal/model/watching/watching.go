@@ -29,7 +29,7 @@ func DigestOf(row []byte) Digest {
 	return Digest(sum[:len(Digest{})])
 }
 
-// Entry is a part of a call. It adds a watch, in place of any with the same ID, or removes one.
+// Entry is a part of a call. It adds a watch, in place of any with the same ID, or removes one. No event of the old one follows.
 type Entry struct {
 	ID     ID
 	Remove bool
