@@ -16,4 +16,4 @@ The wrapper goes by the `COMMIT`'s own answer. It reports the ticket's error onl
 None.
 
 ## Test
-"a commit is reported as one, though the driver's query_timeout gave up on its ticket", in clients/node/test/writes.test.ts, fails without the fix.
+The driver's timeout [no longer applies](../node-sideline.md) to the ticket's query. "a COMMIT keeps to its query_timeout, and then commits as it would unwrapped", in clients/node/test/invisible.test.ts, has replaced this bug's test.

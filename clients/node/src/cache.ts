@@ -7,9 +7,9 @@ import { splitAddress } from "./link.js";
 import { wrap } from "./pg.js";
 import { checkIsArray, checkKey, read, shorten, type Terms } from "./reads.js";
 import type { Row } from "./rows.js";
-import { current, type Session, sessionOf } from "./session.js";
+import { current, Scope, type Session, sessionOf } from "./session.js";
 import { readSnapshot } from "./snapshot.js";
-import { Tokens } from "./tokens.js";
+import type { Tokens } from "./tokens.js";
 import type { Update } from "./watch.js";
 import { closedError, Watcher } from "./watcher.js";
 import { Mode } from "./wire.js";
@@ -85,8 +85,9 @@ export class Cache {
   async getSnapshot<T = Row>(keys: readonly string[], options?: Pick<ReadOptions, "timeoutMs">): Promise<(T | null)[]> {
     const terms = this.terms(options, 0);
     if (terms instanceof FreshetError) throw terms;
-    if (terms.mode === Mode.Strict) throw new FreshetError("invalid", "a snapshot cannot be strict");
-    return (await readSnapshot(this.dispatcher, keys, { ...terms, mode: Mode.Snapshot })) as (T | null)[];
+    if (options && "strict" in options && options.strict) throw new FreshetError("invalid", "a snapshot cannot be strict");
+    const tokens = Scope.ofReader()?.beStrictIfAdrift();
+    return (await readSnapshot(this.dispatcher, keys, { ...terms, tokens, mode: Mode.Snapshot })) as (T | null)[];
   }
 
   /** Returns the rows of a table that is declared with `by`. */
@@ -103,7 +104,7 @@ export class Cache {
   watch<T = Row>(key: string, { signal }: { signal?: AbortSignal | undefined } = {}): AsyncGenerator<Update<T>, void, undefined> {
     checkKey(key);
     if (this.closed) throw closedError(key);
-    const tokens = current.getStore();
+    const tokens = Scope.ofReader()?.beStrictIfAdrift();
     // Otherwise its sockets and timers would keep this caller's session.
     this.watcher ??= current.run(undefined, () => new Watcher(this.dispatcher.cluster));
     return this.watcher.follow(key, tokens, signal, this.grown) as AsyncGenerator<Update<T>, void, undefined>;
@@ -118,11 +119,11 @@ export class Cache {
 
   /** Runs some work in a new session, which follows it through every await and callback. With a token, it resumes that one's session. */
   async session<T>(work: (session: Session) => T | PromiseLike<T>, token = ""): Promise<T> {
-    const tokens = new Tokens();
+    const tokens = Scope.ofWork();
     const session = sessionOf(tokens);
     session.add(token);
     // An ORM's query starts only when it is awaited, which must be within the session.
-    return current.run(tokens, async () => await work(session));
+    return current.run(tokens, async () => await work(session)).finally(() => tokens.finish());
   }
 
   /** The session of the calling code, if it has one. */
@@ -137,7 +138,7 @@ export class Cache {
     return poolOrClient;
   }
 
-  /** Gives each request of Express or node:http the session of its Freshet-Token header. Finish writes before the response starts. */
+  /** Gives each request of Express or node:http the session of its Freshet-Token header. Finish writes before the response ends. */
   middleware(): Middleware {
     return middleware;
   }
@@ -162,10 +163,11 @@ export class Cache {
   private terms(options: ReadOptions | undefined, lot: number): Terms | FreshetError {
     const timeoutMs = options?.timeoutMs ?? this.timeoutMs;
     if (!isTimeout(timeoutMs)) return badTimeout();
-    const tokens = current.getStore();
-    if (options?.causal && !tokens) return new FreshetError("invalid", "a causal read needs a session");
+    if (options?.causal && !current.getStore()) return new FreshetError("invalid", "a causal read needs a session");
+    const tokens = Scope.ofReader();
+    if (options?.causal) tokens?.beStrictIfAdrift();
     const began = performance.now();
-    const usual = tokens ? Mode.Session : Mode.Bounded;
+    const usual = !tokens ? Mode.Bounded : tokens.isAdrift ? Mode.Strict : Mode.Session;
     return { mode: options?.strict ? Mode.Strict : options?.causal ? Mode.Causal : usual, lot, tokens, began, deadline: began + timeoutMs };
   }
 }

@@ -40,7 +40,6 @@ export class Cluster<Call extends Get> {
   nodes: { link: Link<Call>; holding: Holding }[] = [];
 
   private readonly addresses = new Map<string, Address<Call>>();
-  private readonly skews = new Map<string, Skew>();
   /** This process's random liking for each group. It keeps to one, so that its reads share packets. */
   private readonly tastes = new Map<number, number>();
   /** The latest holding, which names the cluster, and says where to look when every node is gone. */
@@ -52,6 +51,8 @@ export class Cluster<Call extends Get> {
   constructor(
     private readonly options: ClusterOptions,
     private readonly events: Omit<LinkEvents<Call>, "held">,
+    /** All of a cache's connections share this, since a new one could not tell that its node has lost time. */
+    private readonly skews = new Map<string, Skew>(),
   ) {}
 
   /** Resolves once a node has answered and the others have had a moment to. */
@@ -88,7 +89,7 @@ export class Cluster<Call extends Get> {
 
   /** Opens other connections to the same cluster. */
   another<Other extends Get>(events: Omit<LinkEvents<Other>, "held">): Cluster<Other> {
-    const other = new Cluster(this.options, events);
+    const other = new Cluster(this.options, events, this.skews);
     other.latest = this.latest;
     other.dial(performance.now());
     other.keepUp();

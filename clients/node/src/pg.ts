@@ -5,14 +5,21 @@
 // Otherwise a token is asked for after the commit, and only on a connection that has no transaction and nothing queued.
 // A session that can have neither gets the strict part.
 
-import type { EventEmitter } from "node:events";
+import type { Callback, Client, Config, Method, Pool, Result, Submittable } from "./driver.js";
 import { deliverToWriter, isFromPrisma, unwatched } from "./prisma.js";
-import { current, inSession } from "./session.js";
+import { current, inSession, noteStray, type Scope } from "./session.js";
+import { cancelsWait, Sideline } from "./sideline.js";
 import { isPlainCommit, mayBegin, mayCommit, mayWrite } from "./statements.js";
 import type { Tokens } from "./tokens.js";
 
-/** A transaction that has not written gets none, since its commit would then wait for replicas. */
-const TICKET = "SAVEPOINT freshet_commit; SELECT CASE WHEN pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL THEN freshet.try_ticket() END";
+/**
+ * A ticket writes to the log, which makes its commit wait for replicas. So only a transaction that has changed a logged table takes one.
+ * The counts may include the connection's last few transactions, so a change of any other table rules a ticket out too.
+ */
+const TICKET = `SAVEPOINT freshet_commit; SELECT CASE WHEN pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL AND (
+  SELECT pg_catalog.bool_and(relpersistence = 'p') FROM pg_catalog.pg_class WHERE oid >= 16384 AND relkind = 'r'
+    AND pg_catalog.pg_stat_get_xact_tuples_inserted(oid) + pg_catalog.pg_stat_get_xact_tuples_updated(oid) + pg_catalog.pg_stat_get_xact_tuples_deleted(oid) > 0
+  ) THEN freshet.try_ticket() END`;
 const RETREAT = "ROLLBACK TO freshet_commit";
 const IN_FAILED_TRANSACTION = "25P02";
 /** A connection that has had so many commits in a row with no ticket asks only at every so many, which saves the others a round trip. */
@@ -20,7 +27,6 @@ const PATIENCE = 16;
 const TOKEN = "SELECT freshet.token()";
 /** Under synchronous_commit = off, this waits until the commit is durable. No read would show it sooner. */
 const DURABLE_TOKEN = `SET LOCAL synchronous_commit = on; ${TOKEN}`;
-const asText = { getTypeParser: () => String };
 
 export interface WrapOptions {
   /** How long a statement's result may wait for its token. */
@@ -30,57 +36,25 @@ export interface WrapOptions {
   onNoToken: ((reason: Error) => void) | undefined;
 }
 
-// These describe as much of node-postgres as is used, so that the package does not depend on it.
-
-interface Result {
-  command: string | null;
-  rows: (string | null)[][];
-}
-type Callback = (error: Error | null | undefined, result?: Result | Result[]) => void;
-
-interface Config {
-  text?: string | undefined;
-  values?: unknown;
-  rowMode?: unknown;
-  types?: unknown;
-  callback?: unknown;
-}
-
-/** A query that drives the connection itself, such as a cursor or a COPY. */
-interface Submittable extends Config {
-  submit: unknown;
-  cursor?: Config;
-  handleError?: (...args: unknown[]) => unknown;
-  handleReadyForQuery?: (...args: unknown[]) => unknown;
-}
-
-type Release = (discard?: Error | boolean) => void;
-
-interface Client extends EventEmitter {
-  release?: Release;
-  connection: EventEmitter;
-  processID: number | null;
-  query: (config: unknown, values?: unknown, callback?: unknown) => unknown;
-}
-
-interface Pool extends EventEmitter {
-  Client: { prototype: object };
-  connect: (callback?: (error: Error | undefined, client?: Client, release?: Release) => void) => unknown;
-}
-
 const wrapped = new WeakMap<object, Connection | undefined>();
 
 export function wrap(target: object, options: WrapOptions): void {
   const isPool = "totalCount" in target && "Client" in target;
   if (!("getStartupConf" in (isPool ? (target as unknown as Pool).Client.prototype : target))) {
-    throw new TypeError("freshet: wrap takes a Pool or a Client of node-postgres, and not of pg-native");
+    throw new TypeError("freshet: wrap takes a Pool or a Client of node-postgres's JavaScript driver; give an ORM the wrapped pool");
   }
   if (wrapped.has(target)) return;
   if (isPool) wrapPool(target as unknown as Pool, options);
   wrapped.set(target, isPool ? undefined : new Connection(target as unknown as Client, options));
 }
 
+/** Returns a method whose callback runs in its caller's session, whatever event leads to it. */
+function keepingSession(method: Method): Method {
+  return (...args) => method(...args.map((arg) => (typeof arg === "function" ? inSession(arg as Method) : arg)));
+}
+
 function wrapPool(pool: Pool, options: WrapOptions): void {
+  for (const name of ["query", "end"] as const) pool[name] = keepingSession(pool[name].bind(pool));
   const connect = pool.connect.bind(pool);
   pool.prependListener("acquire", (client: Client) => wrap(client, options));
   // The pool calls back in the context of whoever released a connection, and its query method goes on from there.
@@ -106,83 +80,114 @@ async function promised<T>(start: (done: (error: Error | null | undefined, value
   }
 }
 
-const copy = (config: Config) => Object.create(Object.getPrototypeOf(config) as object | null, Object.getOwnPropertyDescriptors(config)) as Config;
+/** The copy's getters read the original, whose fields may be private. */
+function copy(config: Config): Config {
+  const prototype = Object.getPrototypeOf(config) as object | null;
+  const fields: PropertyDescriptorMap = Object.getOwnPropertyDescriptors(config);
+  for (let holder: object | null = config; holder && holder !== Object.prototype; holder = Object.getPrototypeOf(holder) as object | null) {
+    for (const [name, field] of Object.entries(holder === config ? fields : Object.getOwnPropertyDescriptors(holder))) {
+      if (!field.get || (holder !== config && Object.hasOwn(fields, name))) continue;
+      fields[name] = { ...field, get: () => Reflect.get(config, name) as unknown, ...(field.set && { set: (value) => void Reflect.set(config, name, value) }) };
+    }
+  }
+  return Object.create(prototype, fields) as Config;
+}
+
+/** As the driver does, this keeps a callback's exception out of the code that reads the socket. */
+function shielded(callback: () => void): void {
+  try {
+    callback();
+  } catch (error) {
+    process.nextTick(() => {
+      throw error;
+    });
+  }
+}
 
 interface Statement {
   readonly config: Config;
-  readonly session: Tokens | undefined;
-  ended: boolean;
+  readonly session: Scope | undefined;
   /** That of the transaction which it commits. */
   ticket?: string | undefined;
 }
 
 /** Undefined stands for code that has no session. */
-type Writers = Set<Tokens | undefined>;
+type Writer = Scope | undefined;
 
 /** Who gets the token of a statement that commits. Prisma may have run the transaction's earlier statements in a stranger's context. */
-function recipients({ config, session }: Statement, writers: Writers): Tokens[] {
-  return (isFromPrisma(config) ? [session] : [...writers]).filter((tokens) => tokens !== undefined);
+function recipients({ config, session }: Statement, writers: Set<Writer>): Writer[] {
+  return isFromPrisma(config) ? [session] : [...writers];
 }
 
 class Connection {
-  private readonly send: Client["query"];
+  private readonly send: Method;
+  private readonly sideline: Sideline;
   /** What the last ReadyForQuery said. */
   private inTransaction = false;
   /** Who may have written in the open transaction, and in the one which that ReadyForQuery ended. */
-  private writers: Writers = new Set();
-  private lastWriters: Writers = new Set();
-  /** Statements that are queued or running, ours included. */
-  private running = 0;
-  private asking = false;
+  private writers = new Set<Writer>();
+  private lastWriters = new Set<Writer>();
+  /** The statements that are queued or running, oldest first. */
+  private readonly running = new Set<Statement>();
+  /** The session that is waiting for the connection to open. */
+  private opener: Scope | undefined;
   private pooled: boolean | undefined;
   private tokenQuery = TOKEN;
   private commitsWithNoTicket = 0;
-  /** While a COMMIT waits for its ticket, these send it and the statements behind it. */
-  private held: (() => void)[] | undefined;
   /** The statement whose ticket will do, if it commits with no warning that its wait for a replica was cancelled. */
   private ticketed: Statement | undefined;
-  /** That warning has come since our last query began. A failover could then discard a token's record, and report its write lost. */
-  private waitWasCancelled = false;
-  /** Ends the wait for a token, if there is one. */
-  private giveUp: ((reason: Error) => void) | undefined;
 
   constructor(
     private readonly client: Client,
     private readonly options: WrapOptions,
   ) {
     this.send = client.query.bind(client);
-    const [emit, receive] = [client.emit.bind(client), client.connection.emit.bind(client.connection)];
+    const [connect, end] = [keepingSession(client.connect.bind(client)), keepingSession(client.end.bind(client))];
+    const emit = client.connection.emit.bind(client.connection) as Method;
+    this.sideline = new Sideline(client, (event, ...args) => current.run(this.sessionOf(event), emit, event, ...args), options.timeoutMs);
+    client.connection.emit = (event: string | symbol, ...args: unknown[]) => Boolean(current.run(undefined, () => this.sideline.hear(event, ...args)));
     client.query = (config, values, callback) => this.query(config, values, callback);
-    client.emit = (event: string | symbol, ...args: unknown[]) => {
-      // A pool fails its query when the connection does. That query has committed, so its result must get there first.
-      if (event === "error") this.giveUp?.(args[0] as Error);
-      return emit(event, ...args);
+    client.connect = (...args) => {
+      this.opener = current.getStore();
+      return connect(...args);
     };
-    // All that the server's messages lead to would otherwise belong to the session that happened to open the connection.
-    client.connection.emit = (event: string | symbol, ...args: unknown[]) => current.run(undefined, receive, event, ...args);
-    client.connection.on("notice", ({ file }: { file?: string }) => {
-      if (file === "syncrep.c") [this.ticketed, this.waitWasCancelled] = [undefined, true];
+    client.end = (...args) => {
+      if (this.running.size === 0) this.sideline.hangUpSoon();
+      return end(...args);
+    };
+    client.connection.on("notice", (notice) => {
+      if (cancelsWait(notice)) this.ticketed = undefined;
     });
     client.connection.prependListener("readyForQuery", ({ status }: { status: string }) => {
-      this.inTransaction = status !== "I";
+      [this.inTransaction, this.opener] = [status !== "I", undefined];
       if (!this.inTransaction) [this.lastWriters, this.writers] = [this.writers, new Set()];
     });
   }
 
-  /** Whether all that it runs is a query of ours, for which nobody waits any more. */
   get isStuck(): boolean {
-    return this.asking && this.running === 1 && !this.giveUp;
+    return this.sideline.isStuck && this.running.size === 0;
+  }
+
+  /** The server has answered all that it was sent. */
+  private get isIdle(): boolean {
+    return this.running.size === 0 && this.client.readyForQuery === true && !this.sideline.isTaken;
+  }
+
+  /** A message belongs to the statement that it answers, and not to the session that happened to open the socket. */
+  private sessionOf(event: unknown): Scope | undefined {
+    const [oldest] = this.running;
+    return event === "notification" ? undefined : (this.opener ?? oldest?.session);
   }
 
   private query(given: unknown, values: unknown, callback: unknown): unknown {
     if (typeof given !== "string" && (typeof given !== "object" || given === null)) return this.send(given, values, callback);
     const original: Config = typeof given === "string" ? { text: given } : given;
-    if ("submit" in original && typeof original.submit === "function") return this.submit(original, values, callback);
+    if ("submit" in original && typeof original.submit === "function") return this.submit(original as Submittable, values, callback);
 
     if (typeof values === "function") [values, callback] = [undefined, callback ?? values];
     callback ??= original.callback;
     if (callback && typeof callback !== "function") return this.send(given, values, callback);
-    // An older driver stores our callback in the object, which the application may use again. Its fields can be getters.
+    // An older driver stores our callback in the object, which the application may use again.
     const config = typeof given === "string" ? original : copy(original);
     if (callback) return this.run(config, values, inSession(callback as Callback));
     return promised((done) => this.run(config, values, done));
@@ -190,7 +195,7 @@ class Connection {
 
   /** Every statement but a Submittable goes to the driver here. */
   private run(config: Config, values: unknown, done: Callback): void {
-    const statement: Statement = { config, session: current.getStore(), ended: false };
+    const statement: Statement = { config, session: current.getStore() };
     let ticketError: Error | undefined;
     const ended: Callback = (failure, result) => {
       const results = [result ?? []].flat();
@@ -200,70 +205,76 @@ class Connection {
       const writers = this.end(statement, error ? undefined : results);
       const deliver = () => (undone ? done(error) : done(failure, result));
       if (!writers) deliver();
-      else if (error || writers.length === 0) this.finish(statement, writers, undefined, deliver);
+      else if (error || !writers.some(Boolean)) this.finish(statement, writers, undefined, deliver);
       else if (this.ticketed === statement) this.finish(statement, writers, statement.ticket, deliver);
       else this.awaitToken((token) => this.finish(statement, writers, token, deliver));
     };
-    const wantsTicket = this.wantsTicket(statement);
-    if (wantsTicket) this.held = [];
-    this.inTurn(() => this.send(config, values, ended));
-    this.running++;
-    if (!wantsTicket) return;
-    this.takeTicket((outcome) => {
-      if (outcome instanceof Error) ticketError = outcome;
-      else if (outcome) [statement.ticket, this.ticketed, this.commitsWithNoTicket] = [outcome, statement, 0];
-      const held = this.held ?? [];
-      this.held = undefined;
-      for (const send of held) send();
-    });
+    if (this.wantsTicket(statement)) {
+      this.takeTicket((outcome) => {
+        if (outcome instanceof Error) ticketError = outcome;
+        else if (outcome) [statement.ticket, this.ticketed, this.commitsWithNoTicket] = [outcome, statement, 0];
+        this.sideline.free();
+      });
+    }
+    this.begin(statement, config, values, ended);
   }
 
-  private inTurn(send: () => void): void {
-    if (this.held) this.held.push(send);
-    else send();
+  private begin(statement: Statement, ...args: unknown[]): void {
+    this.running.add(statement);
+    try {
+      this.send(...args);
+    } catch (error) {
+      this.running.delete(statement);
+      throw error;
+    }
   }
 
   private wantsTicket(statement: Statement): boolean {
-    const isNextToRun = this.inTransaction && this.running === 0;
-    if (!isNextToRun || !isPlainCommit(statement.config.text) || this.writers.size === 0) return false;
-    if (recipients(statement, this.writers).length === 0) return false;
+    if (!this.inTransaction || !this.isIdle || !isPlainCommit(statement.config.text) || this.writers.size === 0) return false;
+    if (!recipients(statement, this.writers).some(Boolean)) return false;
     const misses = this.commitsWithNoTicket++;
     return misses < PATIENCE || misses % PATIENCE === 0;
   }
 
   /** Calls back with a ticket, or with none. An error says that the attempt may have spoiled the transaction, as when the connection is lost. */
   private takeTicket(done: (outcome: string | undefined | Error) => void): void {
-    this.sendOwn(TICKET, (error, ticket) => {
-      if (!error || ("code" in error && error.code === IN_FAILED_TRANSACTION)) done(ticket);
-      else this.sendOwn(RETREAT, (failure) => done(failure ? error : undefined));
+    this.sideline.ask(TICKET, (outcome) => {
+      if (!(outcome instanceof Error)) done(outcome);
+      else if ("code" in outcome && outcome.code === IN_FAILED_TRANSACTION) done(undefined);
+      else this.sideline.ask(RETREAT, (retreat) => done(retreat instanceof Error ? outcome : undefined));
     });
   }
 
   /** A Submittable tells of its own end, which cannot wait for a token. */
   private submit(query: Submittable, values: unknown, callback: unknown): unknown {
-    const statement: Statement = { config: { text: query.text ?? query.cursor?.text }, session: current.getStore(), ended: false };
+    const statement: Statement = { config: { text: query.text ?? query.cursor?.text }, session: current.getStore() };
     for (const name of ["handleError", "handleReadyForQuery"] as const) {
       const handle = inSession(query[name]?.bind(query) ?? ((): unknown => undefined));
       query[name] = (...args) => {
         const writers = this.end(statement, name === "handleError" ? undefined : []);
-        for (const tokens of writers ?? []) tokens.addStrictPart();
+        for (const tokens of writers ?? []) {
+          if (tokens) tokens.addStrictPart();
+          else noteStray();
+        }
         return handle(...args);
       };
     }
-    this.inTurn(() => this.send(query, values, callback));
-    this.running++;
+    // A COPY stream takes over the socket's data, which must not be ours.
+    if ("pipe" in query && this.sideline.isTaken) {
+      const submit = query.submit.bind(query);
+      query.submit = (...args) => this.sideline.inTurn(() => submit(...args));
+    }
+    this.begin(statement, query, values, callback);
     return query;
   }
 
   /** Notes the end of a statement, which has no results if it failed. If it may have committed a write, this returns the sessions that wrote. */
-  private end(statement: Statement, results: Result[] | undefined): Tokens[] | undefined {
-    if (statement.ended) return undefined;
-    statement.ended = true;
-    this.running--;
+  private end(statement: Statement, results: Result[] | undefined): Writer[] | undefined {
+    if (!this.running.delete(statement)) return undefined; // The driver can call back twice, as after its own timeout.
     const { config, session } = statement;
     // An error of the driver's own has no ReadyForQuery to come, which would end its session's time as a writer.
     const failedAlone = !results && !this.inTransaction && !mayBegin(config.text);
-    if (failedAlone) return mayWrite(config.text) ? [session].filter((tokens) => tokens !== undefined) : undefined;
+    if (failedAlone) return mayWrite(config.text) ? [session] : undefined;
 
     // The server's error comes before its ReadyForQuery, and a result just after.
     const writers = results && !this.inTransaction ? this.lastWriters : this.writers;
@@ -275,7 +286,8 @@ class Connection {
     return recipients(statement, writers);
   }
 
-  private finish({ config, session, ticket }: Statement, writers: Tokens[], token: string | undefined, deliver: () => void): void {
+  private finish({ config, session, ticket }: Statement, writers: Writer[], token: string | undefined, deliver: () => void): void {
+    if (writers.includes(undefined)) noteStray();
     const give = (tokens: Tokens) => {
       if (token !== undefined) tokens.add(token);
       // A pooler may have sent the token's query to another server than the one that committed.
@@ -283,6 +295,7 @@ class Connection {
     };
     if (isFromPrisma(config)) return deliverToWriter(deliver, session, give, this.options.grown);
     for (const tokens of writers) {
+      if (!tokens) continue;
       give(tokens);
       this.options.grown(tokens);
     }
@@ -296,14 +309,19 @@ class Connection {
       if (!waiting) return;
       waiting = false;
       clearTimeout(timer);
-      if (this.giveUp === end) this.giveUp = undefined;
       const { onNoToken } = this.options;
       if (typeof outcome !== "string" && onNoToken) current.run(undefined, setImmediate, () => onNoToken(outcome));
-      done(typeof outcome === "string" ? outcome : undefined);
+      shielded(() => done(typeof outcome === "string" ? outcome : undefined));
     };
-    const timer = setTimeout(() => end(new Error("the token did not come in time")), this.options.timeoutMs);
-    this.giveUp ??= end;
-    this.takeToken(end);
+    const timer = setTimeout(() => {
+      this.sideline.abandon();
+      end(new Error("the token did not come in time"));
+    }, this.options.timeoutMs);
+    if (this.inTransaction || !this.isIdle) return end(new Error("the connection has gone on to other statements"));
+    this.takeToken((outcome) => {
+      this.sideline.free();
+      end(outcome);
+    });
   }
 
   private takeToken(done: (outcome: string | Error) => void): void {
@@ -325,23 +343,6 @@ class Connection {
 
   /** Runs a query of our own after a commit, which has one value. */
   private ask(text: string, done: (outcome: string | Error) => void): void {
-    if (this.inTransaction || this.running > 0) return done(new Error("the connection has gone on to other statements"));
-    [this.asking, this.waitWasCancelled] = [true, false];
-    this.sendOwn(text, (error, value) => {
-      this.asking = false;
-      if (this.waitWasCancelled) return done(new Error("the wait for a replica was cancelled"));
-      done(error ?? value ?? new Error(`${text} gave no value`));
-    });
-  }
-
-  private sendOwn(text: string, done: (error: Error | undefined, value: string | undefined) => void): void {
-    let ended = false; // The driver can call back twice, as after its own timeout.
-    this.running++;
-    this.send({ text, rowMode: "array", types: asText }, undefined, ((error, result) => {
-      if (ended) return;
-      ended = true;
-      this.running--;
-      done(error ?? undefined, [result ?? []].flat().at(-1)?.rows[0]?.[0] ?? undefined);
-    }) satisfies Callback);
+    this.sideline.ask(text, (outcome) => done(outcome ?? new Error(`${text} gave no value`)));
   }
 }

@@ -9,7 +9,7 @@
 // The others get the strict part. A writer therefore sees its write even if a release of Prisma hides which session it is.
 
 import { promiseHooks } from "node:v8";
-import { current } from "./session.js";
+import { current, type Scope } from "./session.js";
 import type { Tokens } from "./tokens.js";
 
 /** Whether a query has the shape that Prisma's adapter gives each of its own. */
@@ -26,7 +26,7 @@ let watches = 0;
  * Delivers the result of a statement that ran in the context of `first`, and may have committed. It sorts the sessions that settle
  * a promise before the promise jobs have run out. `give` is called at once, since the writer may go on within those jobs.
  */
-export function deliverToWriter(deliver: () => void, first: Tokens | undefined, give: (writer: Tokens) => void, done: (writer: Tokens) => void): void {
+export function deliverToWriter(deliver: () => void, first: Scope | undefined, give: (writer: Tokens) => void, done: (writer: Tokens) => void): void {
   let writer = first;
   const takeBack = first?.onTrial(() => give(first));
   const seen = new Set([first]);

@@ -26,8 +26,8 @@ export function columnsOf(key: string, bytea: ReadonlyMap<string, ColumnType>): 
 }
 
 export function parseRow(json: string, bytea: ColumnType | undefined): unknown {
-  let row: unknown = JSON.parse(json);
-  if (hasRounded(row)) row = withBigints(row, JSON.parse(json.replace(stringOrNumber, quoteIfRounded)));
+  const row: unknown = JSON.parse(json);
+  if (hasRounded(row)) restoreBigints(row as Row, JSON.parse(json.replace(stringOrNumber, quoteIfRounded)) as Row);
   return bytea ? withBuffers(row, bytea) : row;
 }
 
@@ -35,17 +35,31 @@ const stringOrNumber = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 const quoteIfRounded = (text: string) => (/^-?\d+$/.test(text) && !Number.isSafeInteger(Number(text)) ? `"${text}"` : text);
 const isContainer = (value: unknown): value is Row => typeof value === "object" && value !== null;
 
-function hasRounded(value: unknown): boolean {
-  if (typeof value === "number") return Math.abs(value) > Number.MAX_SAFE_INTEGER;
-  if (isContainer(value)) for (const name in value) if (hasRounded(value[name])) return true;
+// A row's JSON may be nested more deeply than the stack allows, so these two keep lists of their own.
+
+function hasRounded(row: unknown): boolean {
+  for (const pending = [row]; pending.length > 0; ) {
+    const container = pending.pop();
+    if (!isContainer(container)) continue;
+    for (const name in container) {
+      const value = container[name];
+      if (isContainer(value)) pending.push(value);
+      else if (typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER) return true;
+    }
+  }
   return false;
 }
 
 /** Mends a parsed row from a second parse, in which the integers that JSON.parse rounds were strings. */
-function withBigints(value: unknown, quoted: unknown): unknown {
-  if (typeof value === "number" && typeof quoted === "string") return BigInt(quoted);
-  if (isContainer(value) && isContainer(quoted)) for (const name in value) value[name] = withBigints(value[name], quoted[name]);
-  return value;
+function restoreBigints(row: Row, quotedRow: Row): void {
+  const pending: [Row, Row][] = [[row, quotedRow]];
+  for (const [container, quotedContainer] of pending) {
+    for (const name in container) {
+      const [value, quoted] = [container[name], quotedContainer[name]];
+      if (typeof value === "number" && typeof quoted === "string") container[name] = BigInt(quoted);
+      else if (isContainer(value) && isContainer(quoted)) pending.push([value, quoted]);
+    }
+  }
 }
 
 function withBuffers(value: unknown, { kinds = 0, members = {} }: ColumnType): unknown {

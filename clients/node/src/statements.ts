@@ -4,8 +4,8 @@
 const readingStart = /^[\s(]*(?:select|with|values|table|show|begin|start|commit|end|rollback|abort|savepoint|release|set|reset)\b/i;
 /** Words that write or can follow a function's name, a second statement, and a call into some schema. */
 const writingSign = /\b(?:insert|update|delete|merge|into|prepared|uescape)\b|;\s*\S|\.\s*\w+\s*\(/i;
-/** The name before an opening bracket. */
-const calledName = /(?<![\w$"\u0080-\uffff])([\w$"\u0080-\uffff]+)\s*\(/g;
+/** PostgreSQL takes every character beyond ASCII for a letter, Unicode's spaces too. */
+const [letter, space] = [/[\w$"\u0080-\uffff]/, /[ \t-\r]/];
 
 /** Keywords and built-in functions that may stand before a bracket in a read. */
 const harmless = new Set(
@@ -19,8 +19,20 @@ export function mayWrite(sql: string | undefined): boolean {
   if (sql === undefined || !readingStart.test(sql) || writingSign.test(sql)) return true;
   const comment = sql.search(/--|\/\*/);
   if (comment >= 0 && sql.includes("(", comment)) return true; // It could stand between a function's name and its bracket.
-  for (const [, name = ""] of sql.matchAll(calledName)) if (!harmless.has(name.toLowerCase())) return true;
+  for (let bracket = sql.indexOf("("); bracket >= 0; bracket = sql.indexOf("(", bracket + 1)) {
+    const name = nameBefore(sql, bracket);
+    if (name && !harmless.has(name.toLowerCase())) return true;
+  }
   return false;
+}
+
+/** It goes backwards and never passes a bracket, so no text is read twice. */
+function nameBefore(sql: string, bracket: number): string {
+  let end = bracket;
+  while (space.test(sql.charAt(end - 1))) end--;
+  let start = end;
+  while (letter.test(sql.charAt(start - 1))) start--;
+  return sql.slice(start, end);
 }
 
 export const mayCommit = (sql: string | undefined): boolean => sql === undefined || /\b(?:commit|end)\b/i.test(sql);

@@ -1,7 +1,9 @@
-// A token is parts joined by commas. Only nodes know what a part means, or how to merge two.
+// A token is parts joined by commas. Only nodes know what a part means.
+
+import { cover } from "./cover.js";
 
 /** A node takes 32,768 bytes. This leaves room for a strict part. */
-const MAX_BYTES = 32_000;
+export const MAX_BYTES = 32_000;
 /** How far a session may grow beyond what a node last gave it, before one is asked to shorten it. */
 const GROWTH_BYTES = 1024;
 const STRICT_PREFIX = "f1.65535.0.2147483648.";
@@ -14,14 +16,14 @@ export interface Sent {
 
 export const partsOf = (token: string): string[] => token.match(/[^, ]+/g) ?? [];
 
+/** Returns the parts of a token that another lacks. */
+export function except(token: string, other: string): string[] {
+  const others = new Set(partsOf(other));
+  return partsOf(token).filter((part) => !others.has(part));
+}
+
 /** Whether a token looks like one. A node has the last word. */
 export const isWellFormed = (token: string): boolean => partsOf(token).every((part) => /^f\d+\.[\w.-]+$/.test(part));
-
-/** Notes are the Go client's records of one user's reads. */
-export const isNote = (part: string): boolean => part.startsWith("f1.65534.");
-
-/** Returns a part that asks for at least as much, and names no key of the user's. */
-export const withoutKey = (part: string): string => (isNote(part) ? part : part.replace(/^(f1(?:\.[^.]+){4}|f2\.p(?:\.[^.]+){8}|f2\.[cm](?:\.[^.]+){9})\..*/, "$1"));
 
 export const isStrictPart = (part: string): boolean => part.startsWith(STRICT_PREFIX);
 
@@ -57,8 +59,8 @@ export class Tokens {
   private bytes = 0;
   private shortBytes = 0;
   private joined: string | undefined = "";
-  /** The parts that were reported lost. Reads before lostFrom were sent with them. */
-  private lost: string[] = [];
+  /** For each part that was reported lost, the first read that began after the report. */
+  private lost: Map<string, number> | undefined;
   private lostFrom = 0;
 
   get text(): string {
@@ -75,12 +77,8 @@ export class Tokens {
   }
 
   add(token: string): void {
-    let overflows = false;
-    for (const part of partsOf(token)) {
-      if (this.parts.has(part) || this.bytes + part.length < MAX_BYTES) this.hold(part);
-      else overflows = true;
-    }
-    if (overflows) this.addStrictPart();
+    for (const part of partsOf(token)) this.hold(part);
+    if (this.bytes > MAX_BYTES) this.fit();
   }
 
   /** Runs a change that adds parts, and returns a function that puts the strict part in their place. */
@@ -94,11 +92,13 @@ export class Tokens {
     };
   }
 
-  /** Makes the next reads reflect all that has been committed so far. */
-  addStrictPart(): void {
+  /** Makes the next reads reflect all that has been committed so far. It returns the part. */
+  addStrictPart(): string {
     const earlier = [...this.parts.keys()].filter(isStrictPart);
     for (const part of earlier) this.drop(part);
-    this.hold(strictPart(earlier));
+    const part = strictPart(earlier);
+    this.hold(part);
+    return part;
   }
 
   begin(): Sent {
@@ -112,7 +112,7 @@ export class Tokens {
   advance(sent: Sent, next: string): boolean {
     if (sent.text === "" && next === "") return true;
     const parts = partsOf(next);
-    const kept = this.predatesLoss(sent) ? parts.filter((part) => !this.lost.includes(part)) : parts;
+    const kept = this.predatesLoss(sent) ? parts.filter((part) => sent.read >= (this.lost?.get(part) ?? 0)) : parts;
     for (const [part, from] of this.parts) if (from <= sent.read) this.drop(part);
     this.add(kept.length === parts.length ? next : kept.join(","));
     this.shortBytes = next.length;
@@ -121,17 +121,30 @@ export class Tokens {
 
   /** Is `advance` for a read that was told of a lost write. The parts that the node took out stay out, though other answers still have them. */
   forget(sent: Sent, next: string): void {
-    const survivors = partsOf(next);
-    const lost = partsOf(sent.text).filter((part) => !survivors.includes(part));
-    this.lost = this.predatesLoss(sent) ? [...new Set([...this.lost, ...lost])] : lost;
+    this.lost ??= new Map();
     this.lostFrom = this.reads + 1;
     this.toldOfLoss = true;
-    for (const part of lost) this.drop(part);
+    for (const part of except(sent.text, next)) {
+      this.lost.set(part, this.lostFrom);
+      this.drop(part);
+    }
     this.advance(sent, next);
   }
 
   predatesLoss(sent: Sent): boolean {
     return sent.read < this.lostFrom;
+  }
+
+  /** Joins the parts, as no node has done in time. What is then still too long for any read is no token of a real store's. */
+  private fit(): void {
+    const parts = cover([...this.parts.keys()], MAX_BYTES / 2);
+    for (const part of this.parts.keys()) this.drop(part);
+    let overflows = false;
+    for (const part of parts) {
+      if (this.bytes + part.length < MAX_BYTES) this.hold(part);
+      else overflows = true;
+    }
+    if (overflows) this.addStrictPart();
   }
 
   private hold(part: string): void {

@@ -1,8 +1,14 @@
 // One key's watch, as its user sees it. Only its latest state is kept, so a slow user skips states and costs no memory.
+//
+// A watch's token began as a copy of its session's, and a loss outdates that copy. So after any loss, a watch gives no row until it has:
+//
+//  1. Inquired, with both tokens. One report then covers all that either has lost on the key's shard.
+//  2. Begun afresh with the session's alone, or its rows would bring back the parts that other shards have lost.
 
+import { cover } from "./cover.js";
 import { FreshetError } from "./errors.js";
 import { leaseNow } from "./lease-clock.js";
-import type { Sent, Tokens } from "./tokens.js";
+import { except, MAX_BYTES, partsOf, type Sent, type Tokens } from "./tokens.js";
 import { DIGEST_BYTES } from "./watch-wire.js";
 
 /** How long a new watch may go without a row before its user is told. */
@@ -45,17 +51,21 @@ export class Watch {
   private parse: (() => unknown) | undefined;
   private rowIsNews = false;
   private toldNotCurrent = false;
-  private loss: { reason: string; token: string } | undefined;
+  /** What the user has yet to be told of: the parts that nodes have taken out, and those that they put in. */
+  private loss: { reason: string; out: string[]; in: string[] } | undefined;
+  private inquiry: "none" | "sent" | "answered" = "none";
   private failure: FreshetError | undefined;
-  /** The session's read that began the watch, with the token that the watch last gave the session. */
-  private given: Sent;
+  /** The session's read that began the watch. */
+  private began: Sent;
 
   constructor(
     readonly key: string,
     private readonly tokens: Tokens | undefined,
+    /** Sends the watch to a node as a new one, which no earlier event can reach. */
+    private readonly resend: () => void,
   ) {
-    this.given = tokens?.begin() ?? { text: "", read: 0 };
-    this.token = this.given.text;
+    this.began = tokens?.begin() ?? { text: "", read: 0 };
+    this.token = this.began.text;
   }
 
   /** Takes a node's word that the row is current. With no `parse`, the row is the last one. */
@@ -63,6 +73,7 @@ export class Watch {
     if (lease !== this.lease) this.earlierDeadline = lease.deadline;
     [this.lease, this.token, this.reason] = [lease, token, "its node has not answered in time"];
     if (parse) [this.parse, this.rowIsNews] = [parse, true];
+    if (this.inquiry === "sent") this.inquiry = "answered";
     this.wake?.();
   }
 
@@ -73,8 +84,9 @@ export class Watch {
   }
 
   lose(reason: string, token: string): void {
-    [this.loss, this.token, this.parse, this.digest] = [{ reason, token }, token, undefined, Buffer.alloc(DIGEST_BYTES)];
-    this.uncover(reason);
+    this.loss = { reason, out: [...(this.loss?.out ?? []), ...except(this.token, token)], in: [...(this.loss?.in ?? []), ...except(token, this.token)] };
+    if (this.inquiry === "sent") this.inquiry = "answered";
+    this.dropRow(token, reason);
     this.wake?.();
   }
 
@@ -90,12 +102,8 @@ export class Watch {
 
   /** Returns what the user has yet to hear, if anything. */
   take(now: number): Update<unknown> | undefined {
-    if (this.loss) {
-      const { reason, token } = this.loss;
-      this.tokens?.forget(this.given, token);
-      [this.loss, this.given] = [undefined, { ...this.given, text: token }];
-      return new Update(null, new FreshetError("write_lost", reason, this.key));
-    }
+    const loss = this.settleLoss();
+    if (loss) return new Update(null, loss);
     if (this.failure) throw this.failure;
     if (now >= this.lease.deadline) {
       if (this.toldNotCurrent) return undefined;
@@ -104,8 +112,35 @@ export class Watch {
     }
     if (!this.parse || !this.rowIsNews) return undefined;
     this.toldNotCurrent = this.rowIsNews = false;
-    this.tokens?.advance(this.given, this.token);
-    this.given = { ...this.given, text: this.token };
+    this.tokens?.advance(this.began, this.token);
     return new Update(this.parse());
+  }
+
+  /** Takes the next of the steps that follow a loss, and returns the error if it is time to tell the user. */
+  private settleLoss(): FreshetError | undefined {
+    const { tokens, loss } = this;
+    const goesOn = tokens && !this.failure;
+    if (goesOn && this.inquiry === "none" && (loss || (this.parse && this.rowIsNews && tokens.predatesLoss(this.began)))) {
+      this.inquiry = "sent";
+      this.beginAgain(tokens, this.token);
+    }
+    if (goesOn && this.inquiry !== "answered") return undefined;
+    const missedLoss = tokens?.predatesLoss(this.began);
+    if (loss) tokens?.forget({ text: loss.out.join(","), read: 0 }, except(loss.in.join(","), loss.out.join(",")).join(","));
+    // If the session has heard of another loss meanwhile, the answer may be older than that.
+    [this.loss, this.inquiry] = [undefined, goesOn && missedLoss && !loss ? "sent" : "none"];
+    if (goesOn) this.beginAgain(tokens, this.inquiry === "sent" ? this.token : "");
+    return loss && new FreshetError("write_lost", loss.reason, this.key);
+  }
+
+  private beginAgain(tokens: Tokens, own: string): void {
+    this.began = tokens.begin();
+    this.dropRow(cover([...partsOf(this.began.text), ...except(own, this.began.text)], MAX_BYTES).join(","), "it is asking again after a lost write");
+    this.resend();
+  }
+
+  private dropRow(token: string, reason: string): void {
+    [this.token, this.parse, this.digest] = [token, undefined, Buffer.alloc(DIGEST_BYTES)];
+    this.uncover(reason);
   }
 }

@@ -2,7 +2,7 @@
 
 import { performance } from "node:perf_hooks";
 import { type Cluster, Health } from "./cluster.js";
-import { FreshetError } from "./errors.js";
+import { FreshetError, messageOf } from "./errors.js";
 import { leaseNow } from "./lease-clock.js";
 import type { Link } from "./link.js";
 import { columnsOf, parseRow } from "./rows.js";
@@ -104,7 +104,10 @@ export class Watcher {
     if (this.closed) throw closedError(key);
     if (signal?.aborted) return;
     if (this.seats.size >= MOST_WATCHES) throw new FreshetError("overloaded", `the process has ${MOST_WATCHES} watches, and could not tell more in time`, key);
-    const watch = new Watch(key, tokens);
+    const watch = new Watch(key, tokens, () => {
+      this.vacate(seat);
+      this.place(seat, performance.now());
+    });
     const seat: Seat = { watch, set: undefined, id: 0, tried: [], retryAt: 0, retryMs: RETRY_MS };
     this.seats.add(seat);
     // The user may never come back to the loop, so an abort frees the seat itself.
@@ -222,7 +225,8 @@ export class Watcher {
           if (columns) parse();
         } catch (error) {
           if (error instanceof FreshetError) return this.unseat(seat, error.reason, now + RETRY_MS); // A column is changing its type.
-          throw error;
+          this.vacate(seat);
+          return watch.fail(new FreshetError("invalid", messageOf(error), watch.key));
         }
         watch.digest = digest;
         watch.cover(set, token, parse);

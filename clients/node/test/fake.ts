@@ -13,6 +13,15 @@ export interface Asked {
 /** "hold" replies that the read is pending, and never answers. */
 export type Reply = { status: Status; text?: string; token?: string; freshMs?: number } | "hold";
 
+type WatchReply = Exclude<Reply, "hold">;
+
+function event(id: Buffer, { status, text = "", token = "" }: WatchReply): Buffer {
+  const head = Buffer.of(status, 0, 0, 0, 0, 0, 0);
+  head.writeUInt16LE(token.length, 1);
+  head.writeUInt32LE(text.length, 3);
+  return Buffer.concat([id, head, Buffer.alloc(16, 1), Buffer.from(token + text)]);
+}
+
 function frame(kind: Kind, ...pieces: (Buffer | string)[]): Buffer {
   const bytes = Buffer.concat([Buffer.of(0, 0, 0, 0, kind), ...pieces.map((piece) => Buffer.from(piece))]);
   bytes.writeUInt32LE(bytes.length - 4);
@@ -25,6 +34,11 @@ export class FakeNode {
   reply: (asked: Asked) => Reply = () => ({ status: Status.Found, text: JSON.stringify({ from: this.zone }) });
   /** The events that each new watch gets, in one reply. */
   events = [Status.Found];
+  /** If set, it gives the one event for a new watch that has a token. */
+  watched: ((token: string) => WatchReply) | undefined;
+  /** Events that the latest watch gets, in the next reply. */
+  readonly news: WatchReply[] = [];
+  private latestWatch: Buffer = Buffer.alloc(4);
   leaseMs = 1400;
   lastWasBackground = false;
   frozen = false;
@@ -78,11 +92,13 @@ export class FakeNode {
 
   private changes(call: Buffer): Buffer {
     const text = JSON.stringify({ from: this.zone });
-    const events: Buffer[] = [];
+    const events = this.news.splice(0).map((reply) => event(this.latestWatch, reply));
     for (let at = 0; at < call.length; at += call[at] ? 5 : 25 + call.readUInt16LE(at + 5) + call.readUInt16LE(at + 7)) {
-      for (const status of call[at] ? [] : this.events) {
-        events.push(call.subarray(at + 1, at + 5), Buffer.of(status, 0, 0, text.length, 0, 0, 0), Buffer.alloc(16, 1), Buffer.from(text));
-      }
+      if (call[at]) continue;
+      this.latestWatch = Buffer.from(call.subarray(at + 1, at + 5));
+      const tokenAt = at + 25 + call.readUInt16LE(at + 5);
+      const token = call.toString("latin1", tokenAt, tokenAt + call.readUInt16LE(at + 7));
+      for (const reply of this.watched ? [this.watched(token)] : this.events.map((status) => ({ status, text }))) events.push(event(this.latestWatch, reply));
     }
     return frame(Kind.Changes, Buffer.of(this.leaseMs & 255, this.leaseMs >> 8), ...events);
   }
@@ -102,6 +118,13 @@ export class FakeNode {
     head.writeUInt16LE(token.length, 7);
     return frame(Kind.Answer, head, token, text);
   }
+}
+
+export async function lone(t: TestContext) {
+  const node = await new FakeNode("lone").start(t);
+  const cache = await connect({ addrs: [node.addr], timeoutMs: PATIENCE_MS });
+  t.after(() => cache.close());
+  return { node, cache };
 }
 
 /** Two nodes, of which the cache prefers the first. */

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { AsyncLocalStorage } from "node:async_hooks";
 import { once } from "node:events";
 import type { AddressInfo } from "node:net";
 import { after, before, test } from "node:test";
@@ -29,6 +30,13 @@ before(async () => {
   app.put("/gateway/:id", express.text(), async (request, response) => {
     response.json((await cache.fetch(`${url}/trips/${request.params.id}`, { method: "PUT", body: request.body as string })).status);
   });
+  const contexts = { lost: AsyncLocalStorage.snapshot(), finished: await cache.session(() => AsyncLocalStorage.snapshot()) };
+  for (const [name, context] of Object.entries(contexts)) {
+    app.put(`/${name}/:id`, async (request, response) => {
+      await context(() => pool.query(PUT, [request.params.id, request.query.status]));
+      response.end();
+    });
+  }
   app.get("/echo", (request, response) => {
     cache.currentSession?.add(request.get("Add") ?? "");
     response.writeHead(200, request.query as Record<string, string>).end();
@@ -85,8 +93,28 @@ test("a long token comes as its additions and the strict part", async () => {
   const short = await echo(long(250), "", "f1.0.1.1.2000");
   assert.deepEqual([short.replaces, short.control], ["", "no-store"]);
   assert.match(short.token ?? "", /^f1\.0\.1\.1\.2000,f1\.65535\.[^,]+$/);
-  // The caller's next request must fit too.
-  const { token, replaces } = await echo(long(500));
-  assert.ok(token && token.length <= 3072 && replaces === digest(long(500)));
-  assert.match(token, /^(f1\.\d+\.1\.1\.1000,)+f1\.65535\.[^,]+$/);
+  // The caller's next request must fit too, so these replace its token. No part can be left out.
+  assert.deepEqual(await echo(long(500)), { status: 200, token: long(500), replaces: digest(long(500)), control: null });
 });
+
+test("a user who writes and never reads has a short token that covers every write", async () => {
+  const ticket = (id: number) => `f2.p.0.0.0.1.1.a.${(id * 8).toString(16)}.${id.toString(16)}`;
+  await cache.session(async (user) => {
+    for (let id = 1; id <= 400; id++) {
+      await cache.fetch(`${url}/echo`, { headers: { Add: ticket(id) } });
+      assert.ok(user.token.length <= 3072);
+      const ranges = user.token.split(",").map((part) => part.split(".").slice(9).map((hex) => parseInt(hex, 16)));
+      for (let write = 1; write <= id; write++) assert.ok(ranges.some(([last = 0, first = last]) => first <= write && write <= last), `write ${write} of ${id}`);
+    }
+  });
+});
+
+for (const [id, route] of [[20, "lost"], [21, "finished"]] as const) {
+  test(`a user sees a write that a handler made in a ${route} context`, async () => {
+    const browser = newSession();
+    for (const status of ["a", "b", "c"]) {
+      await browser(`${url}/${route}/${id}?status=${status}`, { method: "PUT" });
+      assert.equal(await (await browser(`${url}/trips/${id}`)).json(), status);
+    }
+  });
+}

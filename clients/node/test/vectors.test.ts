@@ -1,11 +1,12 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { cover, isNote, withoutKey } from "../src/cover.js";
 import { digest, mayBeShared } from "../src/http.js";
 import { key } from "../src/index.js";
 import { byteaColumns, parseRow } from "../src/rows.js";
 import { mayWrite } from "../src/statements.js";
-import { isNote, isWellFormed, type Sent, strictPart, Tokens, withoutKey } from "../src/tokens.js";
+import { isWellFormed, type Sent, strictPart, Tokens } from "../src/tokens.js";
 import { type Answer, type Get, Inbox, Outbox, parseAnswer, slotOf } from "../src/wire.js";
 import { path } from "./sandbox.js";
 
@@ -90,11 +91,38 @@ for (const { name, steps } of vectors.sessions) {
   });
 }
 
-test("a session that outgrows a node's limit gets the strict part", () => {
+test("a session that outgrows a node's limit keeps its newest write", () => {
   const tokens = new Tokens();
   for (let lsn = 0; lsn < 5000; lsn++) tokens.add(`f1.0.1.1.${lsn}`);
   assert.ok(tokens.text.length <= 32768);
-  assert.equal(tokens.text.match(/f1\.65535\./g)?.length, 1);
+  assert.ok(tokens.text.split(",").includes("f1.0.1.1.4999"));
+});
+
+test("a joined token covers each part, and keeps notes, stores and runs apart", () => {
+  const kept = ["f1.65534.0.2147483648.1.LQ", "f1.65534.0.2147483648.2.LQ", "f1.0.1.1.1000000000001", "f1.0.1.3.5", "f2.p.0.0.0.1.1.b.5.6", "f3.what"];
+  const joined = ["f1.0.1.1.ff.YQ", "f1.0.1.1.100.Yg", "f1.0.1.1.9", "f2.p.0.0.0.1.1.a.90.20.YQ", "f2.c.0.0.0.1.1.a.80.30.99", "f2.m.0.0.0.1.1.a.70.18.10"];
+  assert.deepEqual(cover([...kept, ...joined], 0).sort(), [...kept, "f1.0.1.1.100", "f2.m.0.0.0.1.1.a.90.30.10"].sort());
+});
+
+test("an answer brings back no part of an earlier loss", () => {
+  const tokens = new Tokens();
+  tokens.add("f1.0.1.1.1,f1.1.1.1.1");
+  const slow = tokens.begin();
+  tokens.forget(tokens.begin(), "f1.1.1.1.1");
+  tokens.forget(tokens.begin(), "");
+  assert.deepEqual([tokens.advance(slow, "f1.0.1.1.1"), tokens.text], [false, ""]);
+});
+
+test("no text makes the search for writes go back over it", () => {
+  // Each of these would take minutes if it did.
+  for (const piece of ["\u00a0", " ", "a", ". ", "(", " (", "a ", '"']) mayWrite(`SELECT '${piece.repeat(500_000)}' WHERE (true)`);
+  assert.equal(mayWrite("SELECT count\u00a0(1)"), true);
+});
+
+test("a row may be nested more deeply than the stack allows", () => {
+  let value = parseRow(`${"[".repeat(100_000)}9007199254740993${"]".repeat(100_000)}`, undefined);
+  while (Array.isArray(value)) value = value[0];
+  assert.equal(value, 9007199254740993n);
 });
 
 test("integers are exact, and texts that look like them stay texts", () => {

@@ -1,10 +1,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Cache } from "../src/index.js";
+import type { Cache, Update } from "../src/index.js";
 import { Skew } from "../src/skew.js";
 import { parseChanges } from "../src/watch-wire.js";
 import { Status } from "../src/wire.js";
-import { pair } from "./fake.js";
+import { lone, pair } from "./fake.js";
 import { eventually, PATIENCE_MS } from "./sandbox.js";
 
 /** Returns what a new watch says first: its row's zone, or its error's code. */
@@ -44,6 +44,74 @@ test("a lease is not taken from a node whose clock has stood still", async (t) =
   await eventually("a lease runs", async () => (await first(cache)) !== "not_current");
   near.lostMs = far.lostMs = 100_000;
   assert.equal(await first(cache), "not_current");
+});
+
+test("a process's first watch knows of the time that a node has lost since its reads began", async (t) => {
+  const { node, cache } = await lone(t);
+  await cache.get("t:1");
+  node.lostMs = 100_000;
+  assert.equal(await first(cache), "not_current");
+});
+
+/** Returns the next row, or the code of an error other than a lapse. */
+async function said(updates: AsyncGenerator<Update<unknown>, void>): Promise<unknown> {
+  for (;;) {
+    const { value } = await updates.next();
+    if (value?.error?.code !== "not_current") return value?.error?.code ?? value?.row;
+  }
+}
+
+/** Answers as a node does for a key of a shard that has lost all of its parts. */
+function afterLoss(shard: number, token: string, text: string) {
+  const kept = token.split(",").filter((part) => !part.startsWith(`f1.${shard}.`)).join(",");
+  return { status: kept === token ? Status.Found : Status.Lost, token: kept, text };
+}
+
+test("a watch does not bring back the parts that other shards have lost", async (t) => {
+  const { node, cache } = await lone(t);
+  node.reply = ({ key, token }) => afterLoss(Number(key.slice(2)), token, "{}");
+  let row = "[0]";
+  node.watched = (token) => ({ status: Status.Found, token, text: row });
+  const lost = "f1.1.1.1.10,f1.2.1.1.10";
+  await cache.session(async (session) => {
+    const updates = cache.watch("t:0", { signal: AbortSignal.timeout(PATIENCE_MS) });
+    assert.deepEqual(await said(updates), [0]);
+    for (const key of ["t:1", "t:2"]) await assert.rejects(cache.get(key), { code: "write_lost" });
+    node.news.push({ status: Status.Found, token: lost, text: (row = "[1]") });
+    assert.deepEqual(await said(updates), [1]);
+    assert.equal(session.token, "");
+  }, lost);
+});
+
+test("a watch gives no row that its session has been told is lost, and does not go back untold", async (t) => {
+  const { node, cache } = await lone(t);
+  node.reply = ({ token }) => afterLoss(0, token, "[1]");
+  node.watched = (token) => ({ status: Status.Found, token, text: "[2]" });
+  await cache.session(async () => {
+    const updates = cache.watch("t:0", { signal: AbortSignal.timeout(PATIENCE_MS) });
+    assert.deepEqual(await said(updates), [2]);
+    await assert.rejects(cache.get("t:0"), { code: "write_lost" });
+    node.watched = (token) => afterLoss(0, token, "[1]");
+    node.news.push({ status: Status.Found, token: "f1.0.1.1.10", text: "[3]" });
+    assert.deepEqual([await said(updates), await said(updates), await cache.get("t:0")], ["write_lost", [1], [1]]);
+  }, "f1.0.1.1.10");
+});
+
+test("a watch's report covers all that its session has lost on the shard", async (t) => {
+  const { node, cache } = await lone(t);
+  node.reply = ({ token }) => afterLoss(0, token, "[0]");
+  node.watched = () => ({ status: Status.Found, token: "f1.0.1.1.10", text: "[1]" });
+  await cache.session(async (session) => {
+    const updates = cache.watch("t:0", { signal: AbortSignal.timeout(PATIENCE_MS) });
+    assert.deepEqual(await said(updates), [1]);
+    node.news.push({ status: Status.Found, token: "f1.0.1.1.20", text: "[2]" });
+    assert.deepEqual(await said(updates), [2]);
+    session.add("f1.0.1.1.30,f1.1.1.1.10");
+    node.watched = (token) => afterLoss(0, token, "[0]");
+    node.news.push({ status: Status.Lost });
+    assert.deepEqual([await said(updates), await said(updates), await cache.get("t:0")], ["write_lost", [0], [0]]);
+    assert.equal(session.token, "f1.1.1.1.10");
+  });
 });
 
 test("a lease ends while the machine is suspended", async (t) => {

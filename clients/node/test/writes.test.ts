@@ -154,25 +154,6 @@ test("a token whose own wait for a replica is cancelled is not used", async () =
   }
 });
 
-test("a commit is reported as one, though the driver's query_timeout gave up on its ticket", async () => {
-  const client = new pg.Client(box.dsn());
-  await client.connect();
-  box.defer(() => client.end());
-  // The server's replies are held back from the ticket until the COMMIT, and only the queries of that time have a timeout.
-  const { stream } = client.connection;
-  const send = client.query.bind(client) as (config: object, ...rest: unknown[]) => unknown;
-  const query = (config: { text: string }, ...rest: unknown[]) => {
-    const isForTicket = config.text.includes("freshet_commit");
-    stream[isForTicket ? "pause" : "resume"]();
-    return send(isForTicket ? { ...config, query_timeout: 1 } : config, ...rest);
-  };
-  cache.wrap(Object.assign(client, { query }));
-  await seesItsWrite(TOKEN, async (id) => {
-    for (const sql of ["BEGIN", update(id)]) await client.query(sql);
-    assert.equal((await client.query("COMMIT")).command, "COMMIT");
-  });
-});
-
 const withoutTokens: Record<string, (id: number) => Promise<unknown>> = {
   "a procedure that commits and then fails": (id) => assert.rejects(pool.query(`CALL put_and_fail(${id}, 'new')`), /too late/),
   "COMMIT AND CHAIN": (id) => onClient("BEGIN", update(id), "COMMIT AND CHAIN", "SELECT 1", "ROLLBACK"),
@@ -356,6 +337,30 @@ test("a session sees a write whose script began a transaction and then failed", 
     await client.query("COMMIT");
     client.release();
   }));
+
+const callbacks: Record<string, (client: pg.Client, called: () => void) => unknown> = {
+  "connect's callback": (client, called) => client.connect(called),
+  "the event of connecting": (client, called) => client.once("connect", called).connect(),
+  "end's callback": (client, called) => client.connect().then(() => client.end(called)),
+  "a cursor's callback": async (client, called) => {
+    const cursor = (await client.connect()).query(new Cursor("SELECT generate_series(1, 9)"));
+    cursor.read(1, () => (called(), void cursor.close()));
+  },
+  "a query's rows": async (client, called) => (await client.connect()).query(new pg.Query("SELECT 1")).on("row", called),
+  "a pool's report of a broken connection": (_, called) => {
+    const broken = cache.wrap(box.pool());
+    broken.once("acquire", (client) => setImmediate(() => (client as unknown as pg.Client).connection.stream.destroy()));
+    broken.query("SELECT pg_sleep(10)", called);
+  },
+};
+for (const [name, start] of Object.entries(callbacks)) {
+  test(`a session goes on in ${name}`, async (t) => {
+    const client = cache.wrap(new pg.Client(box.dsn())).on("error", () => undefined);
+    t.after(() => client.end());
+    const own = "f1.0.1.1.10";
+    assert.equal(await cache.session(() => new Promise((resolve) => void start(client, () => resolve(cache.currentSession?.token.split(",")[0]))), own), own);
+  });
+}
 
 test("a connection's events do not belong to the session that opened it", async () => {
   const fresh = cache.wrap(box.pool());

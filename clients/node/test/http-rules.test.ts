@@ -1,0 +1,162 @@
+import assert from "node:assert/strict";
+import { AsyncLocalStorage } from "node:async_hooks";
+import { once } from "node:events";
+import http from "node:http";
+import type { AddressInfo } from "node:net";
+import { text } from "node:stream/consumers";
+import { test, type TestContext } from "node:test";
+import v8 from "node:v8";
+import vm from "node:vm";
+import express from "express";
+import type { Cache } from "../src/index.js";
+import { Mode, Status } from "../src/wire.js";
+import { lone } from "./fake.js";
+import { eventually } from "./sandbox.js";
+
+const STRICT = /^f1\.65535\.[^,]*$/;
+const [OWN, OTHER] = ["f1.0.1.1.10", "f1.1.1.1.20"];
+const outside = AsyncLocalStorage.snapshot();
+type Handler = (request: http.IncomingMessage, response: http.ServerResponse) => unknown;
+
+async function serve(t: TestContext, handler: Handler): Promise<string> {
+  const server = http.createServer((request, response) => void handler(request, response)).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  t.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+const behind = (cache: Cache, handler: Handler): Handler => (request, response) => cache.middleware()(request, response, () => void handler(request, response));
+
+async function call(url: string, token = "") {
+  const response = await fetch(url, { headers: { "Freshet-Token": token } });
+  return { status: response.status, token: response.headers.get("Freshet-Token") ?? "", body: await response.text() };
+}
+
+test("each of Express's layers runs in its own request's session, whoever calls next", async (t) => {
+  const { cache } = await lone(t);
+  const waiting: (() => void)[] = [];
+  // The second request lets both go on, while it is still open.
+  const pairUp: express.RequestHandler = (_, __, next) => void (waiting.push(next) === 2 && waiting.forEach((go) => go()));
+  const url = await serve(t, express().use(cache.middleware()).get("/", pairUp, (_, response) => response.end(cache.currentSession?.token)));
+  const answers = await Promise.all([call(url, OWN), call(url, OTHER)]);
+  assert.deepEqual(answers.map(({ body, token }) => [body, token]), [[OWN, OWN], [OTHER, OTHER]]);
+});
+
+test("a session that the application opens around next stays", async (t) => {
+  const { cache } = await lone(t);
+  const app = express().use(cache.middleware(), (_, __, next) => cache.session(() => next(), OTHER));
+  const url = await serve(t, app.get("/", (_, response) => response.end(cache.currentSession?.token)));
+  assert.equal((await call(url, OWN)).body, OTHER);
+});
+
+test("with no session or a finished one, a read is strict while a request is open, and only then", async (t) => {
+  const { node, cache } = await lone(t);
+  const finished = await cache.session(() => AsyncLocalStorage.snapshot());
+  const reads = async () => {
+    for (const context of [outside, finished]) await context(() => cache.get("t:1").then(() => cache.getSnapshot(["t:1"])));
+    return node.asked.splice(0).map(({ mode, token }) => (mode === Mode.Strict || STRICT.test(token) ? "strict" : "plain")).join();
+  };
+  const url = await serve(t, behind(cache, async (_, response) => response.end(await reads())));
+  assert.deepEqual(await call(url), { status: 200, token: "", body: "strict,strict,strict,strict" });
+  assert.equal(await reads(), "plain,plain,plain,plain");
+
+  node.reply = () => ({ status: Status.Found, text: "{}", token: OTHER });
+  assert.match((await call(url)).token, STRICT, "it has seen a recent write, which its next request must reflect");
+});
+
+test("a response that is ended in a stranger's session asks for strict reads", async (t) => {
+  const { cache } = await lone(t);
+  const url = await serve(t, behind(cache, (_, response) => outside(() => cache.session(() => response.end()))));
+  assert.match((await call(url)).token, STRICT);
+});
+
+test("a response asks for strict reads if its head leaves before its body is whole", async (t) => {
+  const { node, cache } = await lone(t);
+  node.reply = () => ({ status: Status.Found, text: "{}", token: OTHER });
+  const handlers: Record<string, [Handler, RegExp]> = {
+    streamed: [(_, response) => (response.write(" "), cache.get("t:1").then(() => response.end())), STRICT],
+    headFirst: [(_, response) => (response.writeHead(200), cache.get("t:1").then(() => response.end())), STRICT],
+    whole: [(_, response) => response.writeHead(200).end("a"), /^$/],
+    compressed: [
+      (_, response) => {
+        const end = response.end.bind(response);
+        response.end = () => (response.write("a"), setImmediate(end), response);
+        response.end();
+      },
+      /^$/,
+    ],
+  };
+  for (const [name, [handler, token]] of Object.entries(handlers)) assert.match((await call(await serve(t, behind(cache, handler)))).token, token, name);
+});
+
+test("a streamed row is covered though another request overlaps the stream", { todo: "journal/bugs/J815.md" }, async (t) => {
+  const { node, cache } = await lone(t);
+  let goOn = (): unknown => undefined;
+  const page = await serve(t, behind(cache, (_, response) => (response.write(" "), (goOn = AsyncLocalStorage.bind(() => cache.get("t:1").then(() => response.end()))))));
+  const poll = await serve(t, behind(cache, (_, response) => cache.get("t:2").then(() => response.end())));
+  await cache.session(async (user) => {
+    const stream = await cache.fetch(page);
+    await cache.fetch(poll); // The node drops the strict part, as after 2 s.
+    node.reply = () => ({ status: Status.Found, text: "{}", token: OWN });
+    goOn();
+    await stream.text();
+    assert.notEqual(user.token, "");
+  });
+});
+
+test("a server's error does not use up a loss", async (t) => {
+  const { node, cache } = await lone(t);
+  node.reply = () => ({ status: Status.Lost });
+  const url = await serve(t, behind(cache, (_, response) => cache.get("t:1").catch(() => response.writeHead(500).end())));
+  assert.deepEqual(await call(url, OWN), { status: 409, token: "", body: "" });
+});
+
+test("the middleware leaves the headers of writeHead as they are", async (t) => {
+  const { cache } = await lone(t);
+  const cookies = [["Set-Cookie", "a=1"], ["X", "1"], ["set-cookie", "b=2"]];
+  const forms = [[undefined, { "Set-Cookie": ["a=1", "b=2"] }], [cookies], ["Fine", cookies.flat()], [{ "Set-Cookie": "a=1", "set-cookie": "b=2" }]];
+  for (const form of forms) {
+    const handler: Handler = (_, response) => response.writeHead(201, ...(form as [string])).end();
+    const [plain, wrapped] = await Promise.all([handler, behind(cache, handler)].map(async (each) => {
+      const { status, statusText, headers } = await fetch(await serve(t, each));
+      return [status, statusText, headers.getSetCookie(), headers.get("X")];
+    }));
+    assert.deepEqual(wrapped, plain);
+  }
+});
+
+test("a redirect is moved though its request has lost its socket", async (t) => {
+  const { cache } = await lone(t);
+  const url = await serve(t, behind(cache, async (request, response) => {
+    for await (const piece of request) if (piece) break;
+    response.writeHead(303, { Location: `${url}/next` }).end();
+  }));
+  const { headers } = await fetch(url, { method: "POST", body: "a", headers: { "Freshet-Location": "?" } });
+  assert.equal(headers.get("Freshet-Location"), "/next");
+});
+
+test("fetch takes a Request as either argument", async (t) => {
+  const { cache } = await lone(t);
+  const url = await serve(t, async (request, response) => response.end([request.method, request.headers.x, request.headers["freshet-token"], await text(request)].join()));
+  const request = () => new Request(url, { method: "POST", body: "a", headers: { X: "1" } });
+  for (const send of [() => cache.fetch(url, request()), () => cache.fetch(request())]) {
+    assert.equal(await (await send()).text(), "POST,1,,a");
+    assert.equal(await (await cache.session(send, OWN)).text(), `POST,1,${OWN},a`);
+  }
+});
+
+test("fetch follows its signal after a collection of garbage", async (t) => {
+  v8.setFlagsFromString("--expose-gc");
+  const collect = vm.runInNewContext("gc") as () => void;
+  const { cache } = await lone(t);
+  const url = await serve(t, (_, response) => response.write(" "));
+  const stop = new AbortController();
+  const response = await cache.session(() => cache.fetch(url, { signal: stop.signal }));
+  let failure: Error | undefined;
+  response.text().catch((error: Error) => (failure = error));
+  let collections = 0;
+  await eventually("the garbage is gone", () => (collect(), ++collections > 2));
+  stop.abort();
+  await eventually("the body fails", () => failure);
+  assert.equal(failure?.name, "AbortError");
+});

@@ -1,0 +1,21 @@
+# J815: A streamed page took its session back
+
+## Found by
+An independent tester (a model).
+
+## How it showed
+A page read a trip after its first byte. The user's next request, at a node that was cut off, showed the older row.
+
+## Cause
+The token leaves with the head, so later reads left no trace.
+
+## Fix
+A head that leaves before the body is whole carries the strict part. `writeHead` followed by `end`, with no change to the session between, carries none.
+
+**Still open:** a request that overlaps the stream starts that part's 2 s early, and rows that the stream reads later are then not covered. Only holding each fresh row back for 2 s would close that, which is longer than a read's timeout and than a watch's bound.
+
+## Cost
+After a streamed response, a static file too, the user reads strictly for 2 s.
+
+## Test
+"a response asks for strict reads if its head leaves before its body is whole", in clients/node/test/http-rules.test.ts. The test after it shows what is open, and is expected to fail.
