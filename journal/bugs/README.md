@@ -520,6 +520,25 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [N605](N605.md): At 64 shards, the token's header outgrew nginx (open for one request that touches most of them)
 - [N703](N703.md): `Options.CookieDomain` ended sessions at a service's other domains
 - [N705](N705.md): A refused transaction leaves phpredis's connection in it for good (a defect of phpredis)
+- [J801](J801.md): Abandoned token queries used up the primary's connections
+- [J802](J802.md): `cache.fetch` ignored its abort signal
+- [J803](J803.md): `cache.fetch` turned a POST into a GET
+- [J804](J804.md): The Node.js wrapper took streamed rows out of their session
+- [J805](J805.md): The Node.js wrapper took `connect`'s callback out of its session
+- [J807](J807.md): `end()` overtook a held `COMMIT`
+- [J808](J808.md): A late token failed the next user's query
+- [J809](J809.md): A ticket made a commit wait for replicas
+- [J810](J810.md): A `COMMIT` ignored its `query_timeout`
+- [J811](J811.md): A redirect after a failed upload killed the process
+- [J812](J812.md): The Node.js middleware dropped headers
+- [J813](J813.md): One search term blocked the process for seconds
+- [J814](J814.md): A queued request ran in a stranger's session
+- [J815](J815.md): A streamed page took its session back
+- [J816](J816.md): The Node.js middleware cut a long token's newest parts
+- [J817](J817.md): A query's object with private fields failed when wrapped
+- [V806-node](V806-node.md): A Node.js watch brought lost writes back, repeated a loss, or gave a lost row
+- [V813](V813.md): One deeply nested row stopped all of a Node.js process's watches
+- [node-watch-clock](node-watch-clock.md): A Node.js watch forgot a node's hidden pause
 - [node-late-ticket](node-late-ticket.md): The Node.js package reported a commit as failed, when only its ticket had timed out
 - [numeric-rounded](numeric-rounded.md): Decode rounded a numeric integer into a float
 - [TB2](TB2.md): The token of a write was lost with its redirect
