@@ -2,18 +2,27 @@
 -- is leaving would then be acknowledged, and never reach its new owner. So on a shard that has closed or released any, the table
 -- gets a bar in the test's place: a trigger that refuses only such writes. It depends on no column, and so is in no migration's way.
 
+-- A table's routing as the set-up recorded it, with a key that has only the routing column.
+CREATE OR REPLACE FUNCTION freshet.recorded_key(prefix text) RETURNS freshet.keys
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  k       freshet.keys;
+  by_name text[] := (SELECT max(regexp_match(mark, '^[^:]*:@([a-z]+) (.*)')) FROM freshet.shard, unnest(prefixes) mark WHERE starts_with(mark, prefix || ':'));
+BEGIN
+  SELECT method, function, bounds, by_name[1:1], by_name[2:2], 1 INTO k.method, k.function, k.bounds, k.kinds, k.names, k.route
+  FROM freshet.tables t WHERE t.prefix = recorded_key.prefix;
+  RETURN k;
+END
+$$;
+
 -- What a bar goes by: a bucket as an expression of "value", and the routing column as the set-up recorded it in freshet.route_marks.
 CREATE OR REPLACE FUNCTION freshet.bar_terms(prefix text, OUT bucket_sql text, OUT route name, OUT relation oid, OUT number smallint)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
-  k         freshet.keys;
-  by_name   text[];
-  by_number text[];
+  k         freshet.keys := freshet.recorded_key(prefix);
+  by_number text[] := (SELECT max(regexp_match(mark, '^[^:]*:#[a-z]+ ([0-9]+)[.]([0-9]+)')) FROM freshet.shard, unnest(prefixes) mark WHERE starts_with(mark, prefix || ':'));
 BEGIN
-  SELECT max(regexp_match(mark, '^[^:]*:@([a-z]+) (.*)')), max(regexp_match(mark, '^[^:]*:#[a-z]+ ([0-9]+)[.]([0-9]+)')) INTO by_name, by_number
-  FROM freshet.shard, unnest(prefixes) mark WHERE starts_with(mark, prefix || ':');
-  SELECT method, function, bounds, by_name[1:1], 1 INTO k.method, k.function, k.bounds, k.kinds, k.route FROM freshet.tables t WHERE t.prefix = bar_terms.prefix;
-  SELECT freshet.bucket_sql(k, 'value'), by_name[2], by_number[1], by_number[2] INTO bucket_sql, route, relation, number;
+  SELECT freshet.bucket_sql(k, 'value'), k.names[1], by_number[1], by_number[2] INTO bucket_sql, route, relation, number;
 END
 $$;
 
@@ -21,7 +30,7 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.needs_bar(prefix text) RETURNS boolean
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN (prefix = ANY (freshet.confines())) IS TRUE AND EXISTS (SELECT FROM freshet.ownership WHERE get_bit(freshet.open_buckets(), bucket) = 0);
+  RETURN (prefix = ANY (freshet.confines())) IS TRUE AND freshet.has_leavers();
 END
 $$;
 

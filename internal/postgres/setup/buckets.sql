@@ -97,6 +97,24 @@ BEGIN
 END
 $$;
 
+-- Takes the lock by which a take waits for a mover's transaction. Those who have waited for it see the take.
+-- Any role can call itself a mover, so one that writes to no cached table goes without, and holds up no move.
+CREATE OR REPLACE FUNCTION freshet.hold_takes() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM unnest(freshet.cached_relations()) cached WHERE has_table_privilege(freshet.acting_role(), cached, 'INSERT, UPDATE, DELETE, TRUNCATE')) THEN
+    -- It may write by a view, a function, or a grant on a column or a partition. PostgreSQL keeps no such lock for a write that it refuses.
+    PERFORM FROM pg_locks WHERE pid = pg_backend_pid() AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock')
+      AND relation IN (SELECT freshet.tree(cached) FROM unnest(freshet.cached_relations()) cached);
+    IF NOT FOUND THEN
+      RETURN;
+    END IF;
+  END IF;
+  LOCK freshet.ownership IN ROW SHARE MODE;
+  PERFORM set_config('freshet.holds_takes', pg_current_xact_id_if_assigned()::text, true); -- a rollback undoes both
+END
+$$;
+
 -- Decides on a write that a trigger's quick test did not pass, given the buckets of the row before and after it.
 CREATE OR REPLACE FUNCTION freshet.check_write(prefix text, VARIADIC buckets integer[]) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -106,8 +124,12 @@ BEGIN
   IF pg_sequence_last_value('freshet.admitted') IS NULL THEN
     RETURN true;
   ELSIF freshet.passes() AND freshet.is_mover() THEN
-    -- A take waits for those who hold this lock, and those who have waited for it see the take.
-    LOCK freshet.ownership IN ROW SHARE MODE;
+    IF (current_setting('freshet.holds_takes', true) = pg_current_xact_id_if_assigned()::text) IS NOT TRUE THEN
+      PERFORM freshet.hold_takes();
+    END IF;
+    IF EXISTS (SELECT FROM freshet.ownership o WHERE o.bucket = ANY (buckets) AND NOT owned) THEN
+      PERFORM freshet.require_rows_seen(prefix);
+    END IF;
   END IF;
   FOREACH bucket IN ARRAY buckets LOOP
     CONTINUE WHEN CASE WHEN freshet.is_mover() THEN get_bit(freshet.owned_buckets(), bucket) = 0 ELSE get_bit(freshet.open_buckets(), bucket) = 1 END;

@@ -29,14 +29,18 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.refuse_strays(k freshet.keys, part regclass, home varbit) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  route text := format('t.%I', k.names[k.route]);
-  stray record;
+  route   text := concat(CASE WHEN NOT freshet.keeps_snapshot() THEN 't.' END, quote_ident(k.names[k.route]));
+  outside text := format('%s IS NOT NULL AND get_bit(%L::varbit, %s) = 0', route, home, freshet.bucket_sql(k, route));
+  named   text := format('ARRAY[concat(%s), concat(%s)]::text', route, freshet.bucket_sql(k, route));
+  stray   record;
 BEGIN
   IF bit_count(home) = length(home) THEN
     RETURN;
   END IF;
-  SELECT (answer::text[])[1] AS value, (answer::text[])[2]::integer AS bucket INTO stray FROM freshet.ask_owners(part, format(
-    'SELECT ARRAY[concat(%s), concat(%s)]::text FROM t WHERE %1$s IS NOT NULL AND get_bit(%3$L::varbit, %2$s) = 0 LIMIT 1', route, freshet.bucket_sql(k, route), home)) answer
+  SELECT (answer::text[])[1] AS value, (answer::text[])[2]::integer AS bucket INTO stray FROM (
+    SELECT * FROM freshet.ask_owners(part, format('SELECT %s FROM t WHERE %s LIMIT 1', named, outside)) WHERE NOT freshet.keeps_snapshot()
+    UNION ALL
+    SELECT freshet.find_present_row(leaf, outside, named) FROM freshet.tree(part) leaf WHERE freshet.keeps_snapshot() AND pg_relation_size(leaf) > 0) AS answers(answer)
   WHERE answer IS NOT NULL;
   IF stray.bucket IS NULL THEN
     RETURN;
@@ -47,7 +51,7 @@ BEGIN
   RAISE '% has a row with % = %, which routing puts in bucket % on another shard; make routing say where the application puts its rows',
     part, quote_ident(k.names[k.route]), stray.value, stray.bucket
     USING ERRCODE = 'FR003', HINT = 'If the table is whole on every shard, give it reference: {from: 0}. '
-      'If a move has copied the row or left it behind, finish the move, and delete what it has left.';
+      'If its bucket is moving, finish the move. Delete the row here only if the bucket''s owner has it: one that came in after the release is on no other shard.';
 END
 $$;
 
@@ -71,7 +75,7 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.warn_of_strays(k freshet.keys) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RAISE WARNING '% has rows outside this shard''s open buckets, so reads that find none there will be refused; finish the move, delete what it has left, and run CALL freshet.confine()',
+  RAISE WARNING '% has rows outside this shard''s open buckets, so reads that find none there will be refused; finish the move, delete those that their owner has, and run CALL freshet.confine()',
     k.relation::regclass;
 END
 $$;
@@ -121,12 +125,13 @@ BEGIN
     LOCK freshet.ownership IN ROW SHARE MODE; -- a move waits for this transaction, which may go on to write to a partition that nobody else sees
     filled := ARRAY(SELECT part FROM unnest(untested) part WHERE pg_relation_size(part) > 0);
     CONTINUE WHEN filled = '{}';
-    IF freshet.wants_buckets(k) AND freshet.checks_rows() AND NOT freshet.keeps_snapshot()
-        AND (k.relation <> ALL (untested) OR (SELECT sum(pg_relation_size(part)) FROM unnest(filled) part) <= most_read) THEN
+    IF freshet.wants_buckets(k) AND (NOT freshet.is_mover() AND freshet.has_leavers() OR freshet.checks_rows() AND NOT freshet.keeps_snapshot()
+        AND (k.relation <> ALL (untested) OR (SELECT sum(pg_relation_size(part)) FROM unnest(filled) part) <= most_read)) THEN
       CONTINUE WHEN (SELECT bool_and(CASE WHEN k.relation <> ALL (untested) AND freshet.is_copy(k, part) THEN true
         ELSE freshet.has_no_strays(k, part, freshet.open_buckets()) END) FROM unnest(filled) part);
-      PERFORM freshet.warn_of_strays(k);
+      PERFORM freshet.refuse_leavers(k, filled), freshet.warn_of_strays(k);
     ELSE
+      PERFORM freshet.refuse_leavers(k, filled);
       RAISE WARNING 'Freshet has not read the rows of %, and will refuse reads that find none there; after the commit, run CALL freshet.confine()', k.relation::regclass;
     END IF;
     PERFORM freshet.mark(prefix, false) FROM freshet.keys WHERE relation IN (SELECT freshet.tree(k.relation));

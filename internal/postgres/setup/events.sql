@@ -89,6 +89,7 @@ BEGIN
   changed := freshet.made_way(context) || freshet.commanded(TG_TAG);
   IF changed <> '{}' THEN -- An application may make and drop a temporary table for each job.
     PERFORM freshet.vet_leavers(changed) WHERE TG_TAG ~ 'TABLE|CREATE SCHEMA';
+    PERFORM freshet.refuse_heirs(changed);
     changed := freshet.concerned(changed);
   END IF;
   IF changed <> '{}' AND TG_TAG = 'COMMENT' THEN -- It changes nothing else, and must lock no partition's table.
@@ -144,6 +145,7 @@ BEGIN
       WHEN 'table column' THEN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = objid AND tgname = 'freshet_truncate') END) THEN
     PERFORM freshet.await_admission();
   END IF;
+  PERFORM freshet.bar_untested() WHERE TG_TAG = 'DROP TRIGGER';
   -- freshet.follow_ddl sees to the first. The others remove Freshet's triggers on purpose, and nodes then refuse the table.
   IF TG_TAG IN ('ALTER TABLE', 'DROP TRIGGER') OR EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE schema_name = 'freshet') THEN
     RETURN;

@@ -7,12 +7,27 @@ CREATE OR REPLACE FUNCTION freshet.timeline() RETURNS bigint LANGUAGE sql
     left(pg_walfile_name(pg_current_wal_flush_lsn()), 8), extract(epoch FROM pg_postmaster_start_time()),
     extract(epoch FROM pg_stat_get_bgwriter_stat_reset_time())), 'UTF8')), 'hex'))::bit(30)::bigint;
 
--- Starts a change of ownership: checks the buckets, and makes other changes wait.
+-- Ends a move's call that has waited too long for a lock. Between a release and its take, the buckets have no owner.
+CREATE OR REPLACE FUNCTION freshet.give_up_waiting(why text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RAISE '%: another transaction has a lock that the move needs%; call again when it has ended', why, (
+    SELECT ' (' || string_agg(DISTINCT coalesce('process ' || pid, 'a prepared one'), ', ') || ')' FROM pg_locks JOIN pg_class c ON c.oid = relation
+    WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND relnamespace = 'freshet'::regnamespace AND relkind <> 'S'
+      AND granted AND mode NOT IN ('AccessShareLock', 'SIReadLock') AND pid IS DISTINCT FROM pg_backend_pid())
+    USING ERRCODE = 'object_not_in_prerequisite_state';
+END
+$$;
+
+-- Starts a change of ownership: checks the buckets, and makes other changes wait. From then on, its transaction waits at most 10 s for a lock.
 CREATE OR REPLACE FUNCTION freshet.begin_move(moved integer[]) RETURNS bigint
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   shard freshet.shard;
 BEGIN
+  IF current_setting('lock_timeout')::interval NOT BETWEEN '1 ms' AND '10 s' THEN
+    SET LOCAL lock_timeout = '10s';
+  END IF;
   PERFORM freshet.await_admission();
   -- A commit keeps such a lock until other sessions can see its changes to the catalog, which is not so of a row's.
   -- A stronger one would wait for any role that has merely prepared a write to the table.
@@ -26,6 +41,8 @@ BEGIN
     SET LOCAL synchronous_commit = on;
   END IF;
   RETURN shard.epoch;
+EXCEPTION WHEN lock_not_available THEN
+  PERFORM freshet.give_up_waiting(SQLERRM);
 END
 $$;
 
@@ -239,13 +256,15 @@ BEGIN
       USING ERRCODE = 'object_not_in_prerequisite_state';
   END IF;
   SELECT part INTO bare FROM freshet.keys k, freshet.tree(relation) part
-  WHERE k.prefix = ANY (freshet.confines()) AND freshet.bucket_sql(k, 'value') IS NOT NULL AND NOT (freshet.has_triggers(part, '%bucket%') AND freshet.tests_route(k))
+  WHERE k.prefix = ANY (freshet.confines()) AND CASE WHEN k.names IS NULL THEN NOT freshet.has_triggers(part, '%bucket%')
+    ELSE freshet.bucket_sql(k, 'value') IS NOT NULL AND NOT (freshet.has_triggers(part, '%bucket%') AND freshet.tests_route(k)) END
   UNION ALL
   SELECT relation FROM freshet.tables_to_guard() k WHERE freshet.wants_buckets(k) AND NOT freshet.calls_test(k);
   IF FOUND THEN
     RAISE '% lacks Freshet''s triggers, so nothing would stop writes to the buckets; run the set-up again', bare
       USING ERRCODE = 'object_not_in_prerequisite_state';
   END IF;
+  PERFORM freshet.refuse_heirs();
 END
 $$;
 
@@ -336,7 +355,9 @@ BEGIN
   END IF;
   at_risk := freshet.await_replicas();
   IF fresh THEN
-    PERFORM freshet.drain(), freshet.keep_blank_receipts();
+    -- A migration that the drain waits for may not have seen the close, and may have taken the triggers away.
+    PERFORM freshet.drain();
+    PERFORM freshet.require_triggers(), freshet.keep_blank_receipts();
     PERFORM set_config('freshet.moving', 'on', true) WHERE NOT at_risk;
     UPDATE freshet.released past SET digest = r.digest FROM freshet.released r JOIN freshet.ownership o USING (bucket)
     WHERE o.bucket = ANY (buckets) AND past.bucket = (~o.bucket) - 65536 AND r.digest & 0xFFFFFFFF = epoch AND r.digest <> epoch;
@@ -369,6 +390,8 @@ BEGIN
   END IF;
   PERFORM freshet.require_unbroken_copy(buckets) WHERE partial AND NOT widened;
   RETURN receipt;
+EXCEPTION WHEN lock_not_available THEN
+  PERFORM freshet.give_up_waiting(SQLERRM);
 END
 $$;
 
@@ -443,6 +466,8 @@ BEGIN
   latest := freshet.claim(buckets, after_epoch, claimed);
   PERFORM freshet.mark_seized(ARRAY(SELECT bucket FROM freshet.ownership WHERE epoch = claimed));
   RETURN latest;
+EXCEPTION WHEN lock_not_available THEN
+  PERFORM freshet.give_up_waiting(SQLERRM);
 END
 $$;
 
@@ -490,6 +515,20 @@ BEGIN
 END
 $$;
 
+-- Fails if a table keeps rows where the log does not have them. To wait for the replicas says nothing of those, and a crash empties an unlogged table.
+CREATE OR REPLACE FUNCTION freshet.require_logged() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  problem text;
+BEGIN
+  SELECT why INTO problem FROM freshet.keys k, freshet.unfit_parts(relation) JOIN pg_class c ON c.oid = part
+  WHERE k.method <> 'whole' AND (relpersistence <> 'p' OR relkind = 'f' OR relkind = 'r' AND relam <> (SELECT oid FROM pg_am WHERE amname = 'heap'));
+  IF FOUND THEN
+    RAISE 'a crash or a failover could lose the copy: %, and call again', problem USING ERRCODE = 'object_not_in_prerequisite_state';
+  END IF;
+END
+$$;
+
 -- Takes buckets over, if they have been released and their rows are here. Returns the new epoch.
 -- The receipt's parameter has the name that it had in format 2, since a function keeps its grants only with that.
 CREATE OR REPLACE FUNCTION freshet.take(buckets integer[], released_epoch bigint) RETURNS bigint
@@ -522,6 +561,7 @@ BEGIN
   PERFORM freshet.await_movers();
   -- A repeated call does not compare, since the shard may have had writes. So its receipt proves nothing, and is not kept.
   gained := ARRAY(SELECT unnest(buckets) EXCEPT SELECT bucket FROM freshet.ownership WHERE owned AND epoch > released);
+  PERFORM freshet.require_logged() WHERE gained <> '{}';
   IF freshet.checks_rows() AND gained <> '{}' THEN
     PERFORM freshet.check_copy(buckets, released, receipt);
   END IF;
@@ -536,5 +576,7 @@ BEGIN
   claimed := freshet.claim(buckets, released, released + 1);
   PERFORM freshet.keep_receipt(gained, receipt, true);
   RETURN claimed;
+EXCEPTION WHEN lock_not_available THEN
+  PERFORM freshet.give_up_waiting(SQLERRM);
 END
 $$;

@@ -185,3 +185,24 @@ BEGIN
   END IF;
 END
 $$;
+
+-- Returns an expression's text for some row of one table that meets a condition, or NULL. Above read committed, a query would miss
+-- what others have committed since its snapshot. The test of a new constraint does not, so this adds one and undoes that.
+CREATE OR REPLACE FUNCTION freshet.find_present_row(relation regclass, condition text, value text) RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET array_nulls = on AS $$
+BEGIN
+  PERFORM freshet.refuse_foreign_code(relation, current_user) WHERE NOT freshet.outranks_owner(relation);
+  PERFORM freshet.begin_mending();
+  PERFORM freshet.alter_as_owner(relation, format(
+    'ADD CHECK (freshet.is_row_of(%L, CASE WHEN false THEN %s.* END) AND CASE WHEN %s THEN freshet.answer(%s) ELSE true END) NO INHERIT', relation::oid, relation, condition, value));
+  PERFORM freshet.answer(NULL);
+EXCEPTION WHEN object_in_use THEN
+  RAISE 'Freshet cannot read the present rows of % while this transaction uses it; run it again after BEGIN ISOLATION LEVEL READ COMMITTED', relation
+    USING ERRCODE = 'invalid_transaction_state';
+WHEN SQLSTATE 'FR000' THEN
+  IF SQLSTATE <> 'FR000' THEN -- as in freshet.ask_owner
+    RAISE;
+  END IF;
+  RETURN (SQLERRM::text[])[1];
+END
+$$;

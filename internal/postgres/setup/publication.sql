@@ -74,6 +74,7 @@ DECLARE
   begun tid := freshet.begin_mending();
 BEGIN
   PERFORM freshet.require_present(coalesce(among, freshet.cached_relations()));
+  PERFORM freshet.refuse_heirs(freshet.cached_relations()) WHERE among IS NULL AND begun IS NOT NULL;
   PERFORM freshet.mend(among, among IS NOT NULL) WHERE begun IS NOT NULL; -- the set-up does that a table at a time
   PERFORM freshet.compile_key_check(prefix) FROM freshet.keys WHERE among IS NULL OR relation = ANY (among);
   PERFORM freshet.pass_identity_down(relation) FROM freshet.keys

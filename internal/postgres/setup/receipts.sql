@@ -33,13 +33,19 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 $$;
 
 -- Gives each bucket that has moved a free place, unless it has all 16. A mover may only update them.
+-- A mover's grants do not name this function. So it goes by the lock of freshet.begin_move, which only one who may update the table can hold.
 CREATE OR REPLACE FUNCTION freshet.make_room_for_receipts() RETURNS void
-LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = 'freshet.released'::regclass AND mode = 'ShareUpdateExclusiveLock') THEN
+    RAISE 'permission denied for function make_room_for_receipts' USING ERRCODE = 'insufficient_privilege';
+  END IF;
   INSERT INTO freshet.released
   SELECT freshet.receipt_place(bucket, bit_count((present & ~(present + 1))::bit(16))::integer) FROM ( -- the first that it lacks
     SELECT bucket, coalesce(bit_or(1 << slot), 0) AS present FROM freshet.ownership o LEFT JOIN freshet.receipts() r USING (bucket)
     WHERE o.epoch > 1 OR NOT owned GROUP BY bucket HAVING count(slot) = count(r.epoch) AND count(slot) < 16) crowded
-  ON CONFLICT DO NOTHING
+  ON CONFLICT DO NOTHING;
+END
 $$;
 
 -- Keeps one value for each of some buckets, in place of its oldest receipt if need be. Returns whether any of them lacked its value.
@@ -53,6 +59,7 @@ BEGIN
   IF buckets IS NULL THEN
     RETURN false;
   END IF;
+  LOCK freshet.released IN SHARE UPDATE EXCLUSIVE MODE;
   PERFORM freshet.make_room_for_receipts();
   UPDATE freshet.released SET digest = value FROM (
     SELECT DISTINCT ON (r.bucket) freshet.receipt_place(r.bucket, slot), value

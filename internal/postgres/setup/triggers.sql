@@ -345,6 +345,7 @@ BEGIN
     conditions := present[1];
   END IF;
   IF conditions NOT LIKE '%bucket%' AND k.prefix = ANY (freshet.confines()) THEN
+    PERFORM freshet.refuse_leavers(k, freshet.unguarded_parts(parts));
     PERFORM freshet.bar(k.prefix, parts);
   ELSIF EXISTS (SELECT FROM freshet.bars(parts)) THEN
     PERFORM freshet.lock_briefly(parts, 'ACCESS EXCLUSIVE') WHERE briefly;
