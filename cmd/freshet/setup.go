@@ -27,7 +27,8 @@ whenever the tables or acks in the configuration change.
 
 It changes nothing itself. If routing.initial_shards is stated, it asks the other shards which of this
 one's first buckets have moved, so that a shard which is added again does not claim them.
-It also asks whether they give tickets, and a new shard does as they do.`,
+It also asks whether they give tickets, and a new shard does as they do. If it cannot ask them,
+an added shard's first set-up fails, and says how to give it the answer.`,
 		Example: `  freshet setup --config freshet.yaml --shard 0 | psql -v ON_ERROR_STOP=1 "$PRIMARY_URL"`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -169,12 +169,16 @@ func (a answer) given() bool     { return a.started != "" }
 func (a answer) isPrimary() bool { return a.primary }
 
 func ask(ctx context.Context, members []postgres.Target) []answer {
+	return askWithin(ctx, changeTimeout, members)
+}
+
+func askWithin(ctx context.Context, patience time.Duration, members []postgres.Target) []answer {
 	answers := make([]answer, len(members))
 	var group errgroup.Group
 	group.SetLimit(parallelMembers)
 	for i, target := range members {
 		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+			ctx, cancel := context.WithTimeout(ctx, patience)
 			defer cancel()
 			conn, err := target.Connect(ctx, postgres.ConnOptions{Purpose: postgres.Doctor})
 			if err != nil {

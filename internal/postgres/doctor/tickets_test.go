@@ -23,6 +23,8 @@ func TestAnAddedShardIsToldOfTicketsOnlyIfNoOtherHasThemOff(t *testing.T) {
 	shards[1].Exec("ALTER EVENT TRIGGER freshet_drop DISABLE; DROP FUNCTION freshet.gives_tickets") // as under format 5
 	expectTickets(setup.TicketsOff)
 	shards[1].Exec("DROP SCHEMA freshet CASCADE")
-	shards[0].Primary().Kill()
+	shards[0].Exec("DROP SCHEMA freshet CASCADE")
 	expectTickets(setup.TicketsUnknown)
+	shards[0].Primary().Kill()
+	expectTickets(setup.TicketsUnheard)
 }

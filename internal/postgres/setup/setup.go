@@ -73,6 +73,7 @@ type parameters struct {
 	Members       []string          `json:"members"`
 	Moved         []keyspace.Bucket `json:"moved,omitempty"`
 	Tickets       bool              `json:"tickets"`
+	Unheard       bool              `json:"tickets_unheard,omitempty"`
 	Role          string            `json:"role"`
 	Tables        []table           `json:"tables"`
 	Lookups       map[string]lookup `json:"lookups"`
@@ -139,6 +140,8 @@ const (
 	TicketsUnknown Tickets = iota
 	TicketsOff
 	TicketsOn
+	// TicketsUnheard says that some shard did not answer, and no other has a switch.
+	TicketsUnheard
 )
 
 // Peers is what a store's other shards say. Only a shard's first set-up goes by it.
@@ -148,9 +151,9 @@ type Peers struct {
 	Tickets Tickets
 }
 
-// givesTickets reports whether a first set-up switches tickets on. With no word from the others, a shard that is added to a store does not.
+// givesTickets reports whether a first set-up switches tickets on. Where no other shard has a switch, only one that the store begins with does.
 func (p Peers) givesTickets(added bool) bool {
-	return p.Tickets == TicketsOn || (p.Tickets == TicketsUnknown && !added)
+	return p.Tickets == TicketsOn || (p.Tickets != TicketsOff && !added)
 }
 
 // SQL returns the script for one of spec's shards, to be run on its primary by the tables' owner. The tier will connect as role.
@@ -173,7 +176,8 @@ func SQLAmong(peers Peers, spec config.Spec, shard keyspace.Shard, role string) 
 		Tables:        []table{},
 		Lookups:       map[string]lookup{},
 	}
-	p.Tickets = peers.givesTickets(int(shard) >= p.InitialShards)
+	added := int(shard) >= p.InitialShards
+	p.Tickets, p.Unheard = peers.givesTickets(added), added && peers.Tickets == TicketsUnheard
 	if int(shard) < len(spec.Shards) {
 		declared := spec.Stated().Shards[shard]
 		p.Quorum, p.Replicas = declared.Acks == config.AcksQuorum, max(0, len(declared.Members)-1)

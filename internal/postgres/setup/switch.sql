@@ -14,11 +14,24 @@ END
 $$;
 
 -- Only a database that shows no earlier set-up begins with tickets. A schema-only dump has its functions, and a subscriber its rows.
+-- An added shard does not guess: with tickets it could break a 0.5 client, and without them every write that asks for one.
 DO $$
+DECLARE
+  setup jsonb   := current_setting('freshet.setup');
+  given boolean := setup->'tickets';
 BEGIN
-  IF to_regproc('freshet.gives_tickets') IS NULL THEN
-    PERFORM freshet.switch_tickets((current_setting('freshet.setup')::jsonb->'tickets')::boolean
-      AND NOT EXISTS (SELECT FROM pg_proc WHERE pronamespace = 'freshet'::regnamespace AND proname = 'token') AND NOT EXISTS (SELECT FROM freshet.shard));
+  IF to_regproc('freshet.gives_tickets') IS NOT NULL THEN
+    RETURN;
+  ELSIF EXISTS (SELECT FROM pg_proc WHERE pronamespace = 'freshet'::regnamespace AND proname = 'token') OR EXISTS (SELECT FROM freshet.shard) THEN
+    given := false;
+  ELSIF setup ? 'tickets_unheard' THEN
+    given := nullif(current_setting('freshet.tickets', true), '');
   END IF;
+  IF given IS NULL THEN
+    RAISE 'freshet setup could not ask the other shards whether they give tickets, and this one must do as they do; run it where the nodes'' secrets are at hand and those shards answer'
+      USING ERRCODE = 'object_not_in_prerequisite_state',
+        HINT = 'Or run SELECT freshet.gives_tickets() on another shard, and then this script with PGOPTIONS=''-c freshet.tickets=on'', or off.';
+  END IF;
+  PERFORM freshet.switch_tickets(given);
 END
 $$;

@@ -64,11 +64,28 @@ func TestAFirstSetUpGivesTicketsAsTheOtherShardsDo(t *testing.T) {
 	}{
 		{1, setup.TicketsUnknown, "true"},
 		{1, setup.TicketsOff, "false"},
+		{1, setup.TicketsUnheard, "true"},
 		{2, setup.TicketsUnknown, "false"},
 		{2, setup.TicketsOn, "true"},
 	} {
 		pgtest.Exec(t, m, setup.SQLAmong(setup.Peers{Tickets: test.others}, spec, test.shard, pgshard.TierRole))
 		expect(t, m, givesTickets, test.want)
+		pgtest.Exec(t, m, "DROP SCHEMA freshet CASCADE")
+	}
+}
+
+func TestAnAddedShardDoesNotGuessWhetherToGiveTickets(t *testing.T) {
+	t.Parallel()
+	spec := specOf(3)
+	spec.Routing.InitialShards = 2
+	script := setup.SQLAmong(setup.Peers{Tickets: setup.TicketsUnheard}, spec, 2, pgshard.TierRole)
+	m := pgtest.Start(t, pgtest.Options{}).Primary()
+	pgtest.Exec(t, m, tripsSQL)
+	for _, want := range []string{"true", "false"} {
+		expectError(t, m, script, "could not ask the other shards whether they give tickets")
+		pgtest.Exec(t, m, "SET freshet.tickets = "+want+";"+script)
+		pgtest.Exec(t, m, script) // A later set-up needs no word.
+		expect(t, m, givesTickets, want)
 		pgtest.Exec(t, m, "DROP SCHEMA freshet CASCADE")
 	}
 }
