@@ -50,7 +50,7 @@ func TestAnOwnersCodeRunsOnlyAsTheOwner(t *testing.T) {
 		}
 		expect(t, m, "SELECT string_agg(concat(prefix, rows), ' ') FROM freshet.contents('{0,2}')", "trips2 zones1")
 		expectOnlyTheOwnerRan(t, m, "INSERT INTO zones VALUES ('rome')", "FR003")
-		expect(t, m, "SELECT count(*) FROM pg_matviews WHERE matviewname <> 'restored'", "0")
+		expect(t, m, "SELECT count(*) FROM pg_matviews WHERE matviewname NOT IN ('republished', 'restored')", "0")
 	}
 }
 

@@ -47,7 +47,7 @@ var files embed.FS
 var parts = []string{
 	"preflight", "trust", "records", "quiet", "intruders", "duplicates", "callers", "switch", "former", "naming", "identity", "address", "admission", "badges", "resets", "runs", "garbled_notes", "disk", "view", "lookups", "garbled_records", "receipts", "shard", "hash", "owner", "route", "buckets",
 	"mending", "snapshot", "bar", "triggers", "leavers", "fitness", "code", "lift", "confine", "restores", "events", "vet",
-	"keys", "reads", "partitions", "publication", "durability", "confirmations", "rest", "promotion", "history", "guard", "token", "move", "ticket", "grants", "finish",
+	"keys", "reads", "partitions", "publication", "generated", "durability", "confirmations", "rest", "promotion", "history", "guard", "token", "move", "ticket", "grants", "finish",
 }
 
 func part(name string) string {
