@@ -78,7 +78,8 @@ func (t *session) mayHaveBeenThere(l *Layout, part *token.Part, f lineage.Fate) 
 		return false // It cannot move.
 	} else if r.Epoch == origin.FirstEpoch {
 		// It has never moved, unless both shards were restored to before that. A shard that the node has not heard shows nothing.
-		undone := behind && l.Epoch(part.Shard) != 0 || t.names(part)
+		// Later moves bring a shard's epoch back up, so that of a lost log shows nothing either.
+		undone := behind && l.Epoch(part.Shard) != 0 || t.names(part) || f == lineage.Lost
 		return f >= lineage.Doubtful && part.Epoch > origin.FirstEpoch && undone
 	}
 	// The log that had the take may be lost, and the move abandoned since. Later claims have then left no trace of it.
