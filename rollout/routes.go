@@ -145,21 +145,24 @@ func (ps *primaries) refresh(ctx context.Context, age, wait time.Duration) {
 	}
 }
 
-// lastOwner prefers a primary that answers to one that has fallen silent.
+// lastOwner prefers a primary that answers to one that has fallen silent, unless that one has had the key since.
 func (ps *primaries) lastOwner(key string) (_ *primary, cached bool) {
 	var heard, silent []*primary
-	answered := false
+	answered, heardEpoch, silentEpoch := false, keyspace.Epoch(0), keyspace.Epoch(0)
 	for _, p := range ps.shards {
 		rs := p.runs.last().routes
 		place := rs.place(key)
+		if p.running.failed.Load() {
+			silentEpoch = max(silentEpoch, place.claim.Epoch)
+		}
 		if place.here && p.running.failed.Load() {
 			silent = append(silent, p)
 		} else if place.here {
-			heard = append(heard, p)
+			heard, heardEpoch = append(heard, p), place.claim.Epoch
 		}
 		answered, cached = answered || rs.tables != nil, cached || place.cached
 	}
-	if len(heard) == 0 {
+	if len(heard) == 0 || heardEpoch < silentEpoch {
 		heard = silent
 	}
 	if len(heard) == 1 {

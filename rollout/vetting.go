@@ -65,8 +65,10 @@ func (v *vetting) checkOwner(ctx context.Context) error {
 		return nil
 	}
 	switch owner, cached := v.primaries.owner(ctx, v.key); {
-	case !cached, owner == v.shard.primary:
+	case !cached:
 		return nil
+	case owner == v.shard.primary:
+		return v.checkOwnerByNodes(ctx)
 	case owner == nil:
 		return v.primaries.whyNoOwner()
 	}
@@ -74,6 +76,22 @@ func (v *vetting) checkOwner(ctx context.Context) error {
 	v.primaries.refresh(ctx, 0, bound)
 	if owner, _ := v.primaries.lastOwner(v.key); owner != v.shard.primary {
 		return errElsewhere
+	}
+	return v.checkOwnerByNodes(ctx)
+}
+
+// checkOwnerByNodes asks while some shard is silent. That one may have taken the key, though this one has been restored to before its release.
+func (v *vetting) checkOwnerByNodes(ctx context.Context) error {
+	if !slices.ContainsFunc(v.primaries.shards, func(p *primary) bool { return p != v.shard.primary && (p.running.failed.Load() || p.running.overdue()) }) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, spare(ctx, shortWait))
+	defer cancel()
+	switch owner, err := v.client.ShardOf(ctx, v.key); {
+	case err == nil && owner != v.shard.primary.shard:
+		return errElsewhere
+	case errors.Is(err, freshet.ErrRefused) && ctx.Err() == nil:
+		return fmt.Errorf("another shard is silent, and may have the key: %w", err)
 	}
 	return nil
 }

@@ -83,6 +83,37 @@ func TestALentQueryThatNoNodeHasToldStaysOffAnOldPrimary(t *testing.T) {
 	knownbug.Expect(t, "F170", complain(trip.Rev == 2, "got %v from the old primary", trip))
 }
 
+// splitter routes single statements, as Pgpool-II can. The query is the only one to call Query.
+type splitter struct{ primary, replica application }
+
+type splitTx struct {
+	pgx.Tx
+	replica application
+}
+
+func (s splitter) BeginTx(ctx context.Context, options pgx.TxOptions) (pgx.Tx, error) {
+	tx, err := s.primary.BeginTx(ctx, options)
+	return splitTx{tx, s.replica}, err
+}
+
+func (tx splitTx) Query(ctx context.Context, sql string, args ...any) (pgx.Rows, error) {
+	return tx.replica.Query(ctx, sql, args...)
+}
+
+func TestALentQueryIsNotSentToAnotherServerThanItsQuestions(t *testing.T) {
+	t.Parallel()
+	_, s, gone := withoutNodes(t, asyncPair)
+	s.pauseReplay(s.Members[1])
+	writer := writeBusyRow(t, s.Primary(), 2)
+	b := pgxBorrower(t, gone, splitter{plainApplicationOn(t, s.Primary()), plainApplicationOn(t, s.Members[1])})
+	var trip *busyTrip
+	eventually(t, func() (err error) {
+		trip, err = b.read(&writer)
+		return err
+	})
+	knownbug.Expect(t, "C904", complain(trip.Rev == 2, "the writer got %v", trip))
+}
+
 func (c *tier) namedPrimaries() []token.Primary {
 	return token.InsidesFrom(freshet.WithSession(c.Context(), c.client.NewSession())).Primaries(0)
 }

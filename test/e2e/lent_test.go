@@ -433,6 +433,47 @@ func TestALentQueryFollowsAMoveAndRefusesTheFormerShard(t *testing.T) {
 	on(0).gets(&held, "2", "2")
 }
 
+func TestALentQueryStaysOffARestoredFormerOwnerWhileTheOwnerIsDown(t *testing.T) {
+	t.Parallel()
+	a := withNoNode(t, layout{shards: 2, settings: fourBuckets})
+	successor, former := a.shards[0], a.shards[1]
+	a.write(former, 2)
+	restore := former.snapshot(former.Primary())
+	a.start(1)
+	a.follows("trips:1", tripRow(1, 2))
+	process := func(client *freshet.Client) (on func(shard int) borrower) {
+		pools := []*rollout.Pools[pgx.Tx]{rollout.Pgx(balancerOf(t, successor.Primary())), rollout.Pgx(balancerOf(t, former.Primary()))}
+		reads, err := rollout.New(client, rollout.Options{Shards: []rollout.Shard{pools[0], pools[1]}})
+		check(t, err)
+		return func(shard int) borrower {
+			return borrower{reads, t, client, func(ctx context.Context) (*busyTrip, error) {
+				return rollout.GetOn(ctx, reads, pools[shard], "trips:1", func(ctx context.Context, tx pgx.Tx) (*busyTrip, error) {
+					trip := new(busyTrip)
+					return trip, tx.QueryRow(ctx, "SELECT rev FROM trips WHERE id = 1").Scan(&trip.Rev)
+				})
+			}}
+		}
+	}
+	successor.exec("BEGIN; SET LOCAL freshet.mover = on; INSERT INTO trips VALUES (1, 2); COMMIT")
+	successor.exec(former.release("{1}"))
+	successor.setRev(1, 3)
+	a.follows("trips:1", tripRow(1, 3))
+	sawTheMove, askNodes := process(a.gone), process(a.client)
+	sawTheMove(0).gets(new(string), "3")
+	successor.Primary().Kill()
+	restore()
+	eventually(t, func() error {
+		_, err := a.client.ShardOf(t.Context(), "trips:1")
+		return complain(errors.Is(err, freshet.ErrRefused), "the node says %v", err)
+	})
+	for _, b := range []borrower{sawTheMove(1), askNodes(1)} {
+		for range 3 {
+			trip, err := b.read(new(string))
+			check(t, complain(errors.Is(err, freshet.ErrRefused), "got %v, %v", trip, err))
+		}
+	}
+}
+
 // PgBouncer gives each transaction the next of its connections, and the application takes two replicas in turn.
 func TestALentQueryWorksBehindPgBouncer(t *testing.T) {
 	t.Parallel()
