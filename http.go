@@ -29,8 +29,8 @@ func SessionFrom(ctx context.Context) *Session {
 }
 
 // Middleware gives each request the session of its Freshet-Token header, for handlers to get with
-// SessionFrom. The response's header has the token as it is when the handler first writes, so
-// commit before writing. Transport is the caller's side of this.
+// SessionFrom. The response's header has the token, so a body of up to 32 KB is held until the handler returns or flushes.
+// If the header leaves before the body is whole, the session's next reads are strict. Commit before that. Transport is the caller's side of this.
 //
 // The token names keys only in a response that no shared cache may keep, such as one with
 // Cache-Control: private. Otherwise it covers their whole shards. A response whose handler was told of a lost write is marked no-store.

@@ -46,8 +46,13 @@ func (m Middleware) Serve(w http.ResponseWriter, r *http.Request, session *Sessi
 		r.Header.Set(TokenHeader, received)
 	}
 	stamped.received = session.carry(received)
+	defer func() {
+		if stamped.held.header != nil { // The handler has panicked.
+			_ = stamped.release(whole)
+		}
+	}()
 	m.Next.ServeHTTP(stamped, r)
-	stamped.stamp()
+	_ = stamped.release(whole) // The caller has gone, if that fails.
 }
 
 // tokenWriter sets the token header at the last moment.
@@ -60,6 +65,7 @@ type tokenWriter struct {
 	received             carried
 	setsCookies, stamped bool
 	began                time.Time
+	held                 heldResponse
 
 	// cookies has the tokens in the request's cookies, by their names without partitionedSuffix.
 	cookies map[string]string
@@ -74,14 +80,14 @@ type tokenWriter struct {
 	lost []string
 }
 
-func (w *tokenWriter) stamp() {
-	if w.stamped {
-		return
-	}
+func (w *tokenWriter) stamp(p progress) {
 	w.stamped = true
 	header := w.Header()
 	// A malformed token covers no write, so nothing is lost with it.
 	_ = w.session.merge(w.received, w.request.Method, header)
+	if p == unfinished {
+		w.session.readStrictly()
+	}
 	if w.setsCookies {
 		w.session.Tokens.Renew(func(note token.Part) bool { return w.cookies[noteCookie(note)] == partText(note) })
 	}

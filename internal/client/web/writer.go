@@ -11,13 +11,22 @@ import (
 
 // Frameworks ask a writer for its optional methods by type assertion, and some panic if one is missing. So tokenWriter
 // has every method of package net/http's own writers. If the wrapped writer lacks one, the call does the same work
-// another way, or returns http.ErrNotSupported. Each method that can send the headers stamps them first.
+// another way, or returns http.ErrNotSupported. Each method that can send the head goes through head.go.
 
 func (w *tokenWriter) WriteHeader(status int) {
-	// After an informational status the handler may still commit.
-	if status >= http.StatusOK || status == http.StatusSwitchingProtocols {
-		w.stamp()
+	informs := status < http.StatusOK && status != http.StatusSwitchingProtocols
+	switch {
+	case w.stamped, informs && w.held.header == nil: // After an informational status the handler may still commit.
+		w.sendStatus(status)
+	case status == http.StatusSwitchingProtocols:
+		w.begin(status)
+		_ = w.release(unfinished) // No body is held.
+	default:
+		w.begin(status)
 	}
+}
+
+func (w *tokenWriter) sendStatus(status int) {
 	if redirects(status) && w.request.Header.Get(locationHeader) != "" {
 		if header := w.Header(); header.Get("Location") != "" {
 			header.Set(locationHeader, relative(header.Get("Location"), w.request))
@@ -29,25 +38,28 @@ func (w *tokenWriter) WriteHeader(status int) {
 }
 
 func (w *tokenWriter) Write(p []byte) (int, error) {
-	w.stamp()
+	if held, err := w.hold(p); err != nil {
+		return 0, err
+	} else if held {
+		return len(p), nil
+	}
 	return w.ResponseWriter.Write(p)
 }
 
 func (w *tokenWriter) WriteString(s string) (int, error) {
-	w.stamp()
+	if !w.stamped {
+		return w.Write([]byte(s))
+	}
 	return io.WriteString(w.ResponseWriter, s)
 }
 
-// sniffedBytes is how much of a body package net/http looks at to guess its type.
-const sniffedBytes = 512
-
-// ReadFrom keeps the server's sendfile. The first bytes go through Write, since the source may commit before it gives any.
+// ReadFrom keeps the server's sendfile for what cannot be held.
 func (w *tokenWriter) ReadFrom(source io.Reader) (int64, error) {
 	var first int64
 	if !w.stamped {
 		var err error
-		first, err = io.Copy(struct{ io.Writer }{w}, io.LimitReader(source, sniffedBytes))
-		if err != nil || first < sniffedBytes {
+		first, err = io.Copy(struct{ io.Writer }{w}, io.LimitReader(source, maxHeldBytes+1))
+		if err != nil || first <= maxHeldBytes {
 			return first, err
 		}
 	}
@@ -58,12 +70,16 @@ func (w *tokenWriter) ReadFrom(source io.Reader) (int64, error) {
 func (w *tokenWriter) Flush() { _ = w.FlushError() }
 
 func (w *tokenWriter) FlushError() error {
-	w.stamp()
+	if err := w.release(unfinished); err != nil {
+		return err
+	}
 	return w.control().Flush()
 }
 
 func (w *tokenWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
-	w.stamp()
+	if err := w.release(unfinished); err != nil {
+		return nil, nil, err
+	}
 	return w.control().Hijack()
 }
 
@@ -88,7 +104,12 @@ func (w *tokenWriter) CloseNotify() <-chan bool {
 }
 
 // Unwrap reaches what only the wrapped writer has, such as a framework's own methods.
-func (w *tokenWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+func (w *tokenWriter) Unwrap() http.ResponseWriter {
+	if w.held.header != nil {
+		_ = w.release(unfinished) // The next write fails too.
+	}
+	return w.ResponseWriter
+}
 
 func (w *tokenWriter) control() *http.ResponseController {
 	return http.NewResponseController(w.ResponseWriter)

@@ -3,6 +3,7 @@ package web_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/model/token"
 )
 
 // The methods are taken from the servers' own writers, so that one which a new Go adds fails this test.
@@ -64,8 +66,74 @@ func TestEachWayToStartAResponseSendsTheToken(t *testing.T) {
 			respond(w, func() { check(t, freshet.SessionFrom(r.Context()).Add(onShard1)) })
 		})))
 		session := new(freshet.Session)
-		if got := fetchWith(t, &http.Client{Transport: &freshet.Transport{Session: session}}, address)("/")(); got != body || session.Token() != onShard1 {
+		got := fetchWith(t, &http.Client{Transport: &freshet.Transport{Session: session}}, address)("/")()
+		if written := token.Without(session.Token(), (*token.Part).OfDirectRead); got != body || written != onShard1 || (session.Token() != written) != (name == "FlushError") {
 			t.Errorf("%s gave %d bytes, and the token %q", name, len(got), session.Token())
+		}
+	}
+}
+
+func TestWhatAHandlerReadsAfterItsFirstWriteIsCovered(t *testing.T) {
+	long := strings.Repeat("x", 40<<10)
+	for name, c := range map[string]struct {
+		start  func(http.ResponseWriter)
+		strict bool
+	}{
+		"a status":      {func(w http.ResponseWriter) { w.WriteHeader(http.StatusOK) }, false},
+		"a short write": {func(w http.ResponseWriter) { _, _ = w.Write([]byte("<html>")) }, false},
+		"a long write":  {func(w http.ResponseWriter) { _, _ = w.Write([]byte(long)) }, true},
+		"a long copy":   {func(w http.ResponseWriter) { _, _ = w.(io.ReaderFrom).ReadFrom(strings.NewReader(long)) }, true},
+		"a flush":       {func(w http.ResponseWriter) { w.(http.Flusher).Flush() }, true},
+	} {
+		address := serve(t, new(freshet.Client).Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			c.start(w)
+			check(t, freshet.SessionFrom(r.Context()).Add(onShard1))
+			_, _ = w.Write([]byte("row"))
+		})))
+		session := new(freshet.Session)
+		body := fetchWith(t, &http.Client{Transport: &freshet.Transport{Session: session}}, address)("/")()
+		got := session.Token()
+		if strict := got != token.Without(got, (*token.Part).OfDirectRead); !strings.HasSuffix(body, "row") || strict != c.strict || !strict && got != onShard1 {
+			t.Errorf("after %s the token is %q", name, got)
+		}
+	}
+}
+
+func TestAHeldResponseIsTheSameAsAPlainOne(t *testing.T) {
+	for name, handler := range map[string]http.HandlerFunc{
+		"trailers and a late header": func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Trailer", "Sum")
+			_, _ = w.Write([]byte("<html>"))
+			w.Header().Set("Sum", "7")
+			w.Header().Set("Late", "1")
+		},
+		"two statuses": func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(http.StatusTeapot)
+			w.Header().Set("Late", "1")
+			w.WriteHeader(http.StatusOK)
+		},
+		"an empty write": func(w http.ResponseWriter, _ *http.Request) {
+			_, _ = w.Write(nil)
+			w.Header().Set("Late", "1")
+			w.WriteHeader(http.StatusTeapot)
+		},
+		"a panic": func(w http.ResponseWriter, _ *http.Request) {
+			_, _ = w.Write([]byte("half"))
+			panic("recovered")
+		},
+	} {
+		describe := func(h http.Handler) string {
+			response, err := http.Get(serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				defer func() { _ = recover() }()
+				h.ServeHTTP(w, r)
+			})).String())
+			check(t, err)
+			defer response.Body.Close()
+			body, err := io.ReadAll(response.Body)
+			return fmt.Sprint(response.Status, response.Header["Content-Type"], response.Header["Late"], response.Trailer, string(body), err)
+		}
+		if got, want := describe(new(freshet.Client).Middleware(handler)), describe(handler); got != want {
+			t.Errorf("%s gave %s, want %s", name, got, want)
 		}
 	}
 }
