@@ -37,6 +37,7 @@ ones are in [docs/performance.md](../docs/performance.md).
 | [slow-nodes](slow-nodes.md) | When does a client leave a node that is slow and not dead? |
 | [background-reads](background-reads.md) | How are a scan's misses, and repeats of refused reads, kept cheap? |
 | [clean-stops](clean-stops.md) | What does the simulator know of a clean stop, and what did that find? |
+| [hidden-ddl](hidden-ddl.md) | When may a feed pass DDL that its primary does not show yet? |
 | [stalled-commits](stalled-commits.md) | How is an open transaction told from a commit that has stalled? |
 | [partitions](partitions.md) | How is a table of 10,000 partitions filled, and how do fills back off? |
 | [write-owns-the-transaction](write-owns-the-transaction.md) | Why `Session.Write`, beside `Session.Commit`? |

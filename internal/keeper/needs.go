@@ -43,9 +43,10 @@ func (n *needs) Question(now clock.Instant, member int) origin.Question {
 		n.guard.LoseLocks(member)
 		return origin.Question{}
 	}
+	settles := n.stream.AsksToSettle(now, member)
 	question := origin.Question{
 		Locks: n.guard.LocksFor(now, member), Admit: n.ledger.Leadership.Admits(member), History: n.ledger.Leadership.History(),
-		DDL: n.stream.AsksForDDL(member), Shown: n.guard.AsksForShown(now, member),
+		DDL: n.stream.AsksForDDL(member) || settles, Progress: settles, Shown: n.guard.AsksForShown(now, member),
 	}
 	if member == n.ledger.Leadership.Primary() {
 		question.Page = n.nodes.PageToRead(now)

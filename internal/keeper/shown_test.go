@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keeper/guard"
+	"github.com/freshet/freshet/internal/keeper/prober"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
 func TestALonePrimaryIsNotReadBehindARemovedReplicaThatAnotherKeeperStillReads(t *testing.T) {
-	for name, inUse := range map[string]time.Duration{"just after the removal": 0, "while a node has not heard of it": 3 * guard.ReplicaLinger} {
+	for name, inUse := range map[string]time.Duration{"just after the removal": 0, "while a node has not heard of it": 3 * prober.ReplicaLinger} {
 		t.Run(name, func(t *testing.T) {
 			d := &distant{script: newScript(config.AcksPrimary, "a")}
 			cfg, primary := d.config, &d.samples[0]
@@ -34,7 +34,7 @@ func TestALonePrimaryIsNotReadBehindARemovedReplicaThatAnotherKeeperStillReads(t
 			// The commit from 100 to 200 stalls, and holds up the stream.
 			primary.OldestWriter, primary.UnusedXID, primary.Held = 7, 8, 200
 			primary.Shown = map[string]wal.LSN{"trips": 100}
-			for _, wait := range []time.Duration{2500 * time.Millisecond, guard.ReplicaLinger} {
+			for _, wait := range []time.Duration{2500 * time.Millisecond, prober.ReplicaLinger} {
 				d.pass(wait)
 				if d.want("trips:1"); len(d.lives) > 1 {
 					t.Fatal("the primary was asked for a row that it may show from before the commit")

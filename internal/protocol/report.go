@@ -72,7 +72,7 @@ type ProofState struct {
 	Durable wal.LSN
 	// Certain is how far strict reads may see the log under acks: quorum.
 	Certain wal.LSN
-	// Unshown is the first position of which the primary may not show a commit yet.
+	// Unshown is the first position of which the primary may not show a commit yet, or that tokens must name for another reason of its keeper's.
 	Unshown  wal.LSN
 	Disputed Disputed
 }

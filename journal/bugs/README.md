@@ -207,6 +207,8 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [TO2](TO2.md): A cluster put back the keys of another whose prefix lay inside its own
 - [TO6](TO6.md): A new primary key routed a table by another column
 - [torn-seed](torn-seed.md): A snapshot was torn by a migration just after a shard's last replica was unlisted
+- [V805](V805.md): A migration that stalled on a lone primary tore a snapshot
+- [V812](V812.md): A migration that stalled on a lone primary took a session back
 - [TQ2](TQ2.md): A new standby was taken for a member that was down
 - [TQ6](TQ6.md): A standby that was cut off after a segment switch was not noticed
 - [TR2](TR2.md): A misplaced row's record was erased while its table could not be routed
@@ -361,6 +363,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [V401](V401.md): A record that came by a dump hid a loss
 - [V403](V403.md): A dump's note hid the loss of a recorded token
 - [V406](V406.md): One table's restore was silent in three set-ups (the rest is assumed)
+- [unseen-standby](unseen-standby.md): A lone `url`'s failover took a session back with no `LOST`
 - [V601](V601.md): A dump that followed a rename in one transaction gave no LOST
 - [V703](V703.md): An undone seizure hid a real one once the bucket was back
 - [W6](W6.md): LOST comes on another key than the one that lost its write (partly open)

@@ -15,18 +15,14 @@ Keepers take up a new list of members one after the other. For that time they fo
 4. The second keeper fills other keys from the replicas. These have the new rows, at that same position.
 5. The nodes take such a fill once a proof has followed it (`Rechecked`, in `fresh.satisfySpan`). That rule assumes that the fill came from the primary, whose next probe would then show the DDL.
 
-## Fix
-None: this is open. Do not run a migration that changes cached values while a shard's `members` goes from several to one.
+The opposite change, from one member to several, was not examined at first. The simulator then showed that it took sessions back.
 
-A keeper of one member could look at the primary's locks, as `stream.validate` does with replicas, for as long as a former list with replicas is in use. That is not built.
-Two things were not examined: the opposite change, from one member to two, and whether the same history can take a session's reads back.
+## Fix
+A keeper of one member looks at the primary's locks, as it would with replicas, until no removed replica can have shown a commit that the primary hides.
+In the opposite change, no replica is read until 2 s after the last keeper of one member has gone. See [the rule](../hidden-ddl.md).
 
 ## Cost
-None.
+See there.
 
 ## Test
-No directed test yet. This seed fails:
-
-`go test ./internal/lab/sim -run 'TestOverlaysAmongRandomFaults/random$' -first 911001798 -seeds 1`
-
-That test ignores `-seed`. Overlays play no part in the cause.
+`TestHistoriesOfALonePrimary`, and the flaws `former-replicas` and `former-lone`. The first find was seed 911001798 of `TestOverlaysAmongRandomFaults/random`.

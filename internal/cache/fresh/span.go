@@ -29,7 +29,8 @@ func (v *View) fingerprint() origin.Fingerprint {
 // followed is the last position at which the node is sure of the shard's catalog and buckets. The feed and a scout each stop at a change of those.
 //
 // But a lone primary flushes DDL before it shows it, and no replica rules that out. So the feed may reach the end of such a commit
-// under the old catalog, and a fill then read the new rows. A commit whose rows the feed has brought ran no DDL.
+// under the old catalog, and a fill then read the new rows. Keepers discard such a fill, but those of release 0.6 do not.
+// A commit whose rows the feed has brought ran no DDL.
 func (v *View) followed() wal.LSN {
 	reached := v.ScoutFrom()
 	if v.Solo && reached != 0 && !flaw.On(flaw.SpanSolo) {

@@ -22,7 +22,7 @@ func (f *Feed) commonReport(now clock.Instant, describe Describe) *protocol.Repo
 			History: f.ledger.Leadership.History(), Incarnation: f.ledger.Incarnation(), Overrun: f.ledger.Leadership.Overrun(), LooksBack: true,
 		},
 		ProofState: protocol.ProofState{
-			Unanimous: f.ledger.Unanimous(), Durable: f.ledger.Durability.Durable(), Certain: f.stream.CertainRecords(), Unshown: f.stream.Unshown(),
+			Unanimous: f.ledger.Unanimous(), Durable: f.ledger.Durability.Durable(), Certain: f.stream.CertainRecords(), Unshown: f.stream.Unshown(now),
 			Disputed: f.ledger.Disputed(), ByReplicas: f.ledger.ByReplicas(),
 		},
 		FactsState: f.stream.FactsState(), FeedState: f.stream.FeedState(now),

@@ -77,9 +77,8 @@ type Guard struct {
 	// hints are the keys that have been narrowed since the last Sweep.
 	hints []string
 	// These two follow the primary of a shard of one member.
-	quiet     quiet
-	ended     ended
-	leftovers leftovers
+	quiet quiet
+	ended ended
 	// fillProblem is why the last fill failed, if it did.
 	fillProblem string
 }
@@ -135,7 +134,6 @@ func (gd *Guard) Probed(now clock.Instant, member int, sample *origin.Sample) {
 	}
 	if len(gd.config.Spec.Members) == 1 {
 		gd.quiet.observe(sample)
-		gd.leftovers.observe(gd.ledger.Member(member).Sent, sample, &gd.config)
 	}
 	gd.Recheck()
 }

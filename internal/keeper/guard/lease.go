@@ -210,10 +210,13 @@ func (gd *Guard) fillSource(now clock.Instant, d *demand, table string) (member 
 			continue
 		}
 		m, shown := gd.ledger.Member(i), gd.stream.Shown(i, table)
-		if m.Primary && members == 1 && !gd.leftovers.growing {
+		if !m.Primary && members > 1 && gd.prober.FeedMayPassDDL(now) {
+			continue
+		}
+		if m.Primary && members == 1 && !gd.prober.Leftovers().Growing {
 			// A shard of one server has no write that this server lacks, so the fill is as fresh as now. That does
 			// not hold if it has replicas which are marked out, or had some: a session may have read from one.
-			if gd.leftovers.hide(max(shown, m.Shown[table])) {
+			if gd.prober.Leftovers().Hide(max(shown, m.Shown[table])) {
 				continue
 			}
 			return i, basis{Proof: proof.Proof{At: now}}
@@ -386,6 +389,15 @@ func (gd *Guard) confirm(now clock.Instant, g *grant) bool {
 	}
 	if !durable || !gd.ofItsRun(g) || gd.ledger.Newest().At < g.filledAt && !gd.replicaVouches(now, g) {
 		return false
+	}
+	if g.lease.Primary && gd.prober.FeedMayPassDDL(now) && !flaw.UncheckedFills() {
+		// Its position does not tell whether it shows a migration, and a node would store it beside rows from before that.
+		if m.Sent < g.filledAt {
+			return false
+		} else if table, _ := keyspace.TableName(g.lease.Key); m.Catalog.FingerprintOf(table) != g.terms.Fingerprint {
+			gd.discard(g)
+			return true
+		}
 	}
 	if g.lastCommit = lastCommit; g.lease.Primary && kept < upper {
 		g.unchanged = kept

@@ -83,6 +83,9 @@ type Prober struct {
 	// The history last changed at forkedAt, and the primary was last made to log a record at forcedAt.
 	forkedAt, forcedAt clock.Instant
 	writer             Writer
+	leftovers          Leftovers
+	// loneUntil is when no node relies any more on a keeper that had no other member.
+	loneUntil clock.Instant
 }
 
 // New returns a prober that enters its answers in a ledger.
@@ -93,6 +96,7 @@ func New(now clock.Instant, config Config, effects Effects, alarm *clock.Alarm, 
 
 // Reconfigure takes new settings or a new record. The list of members must stay the same.
 func (pr *Prober) Reconfigure(now clock.Instant, config Config) {
+	pr.noteLoneEnd(now)
 	pr.config = config
 	pr.ledger.Leadership.Reconfigure(now, config.Spec)
 	if pr.ledger.Leadership.Recall(now, config.Record) {
@@ -143,6 +147,9 @@ func (pr *Prober) Probed(now clock.Instant, member int, sample *origin.Sample) (
 	p.address.noteNaming(now, pr.ledger.Leadership.AwaitsDial(member))
 	if pr.ledger.Leadership.IsPrimary(member) && sample.OldestWriter != pr.writer.XID {
 		pr.writer = Writer{sample.OldestWriter, now}
+	}
+	if len(pr.config.Spec.Members) == 1 {
+		pr.leftovers.observe(p.sent, sample, pr.config.FormerLists)
 	}
 	return shared, forked
 }

@@ -151,7 +151,7 @@ func (rd *Reader) Probed(now clock.Instant, member int, sample *origin.Sample, s
 	rd.learnFacts(now, member)
 	rd.learnDoubts(member)
 	if member == rd.ledger.Leadership.Primary() {
-		rd.noteShown(member, sample)
+		rd.noteShown(now, member, sample)
 	}
 	if sample.Primary && member == rd.stream.member {
 		rd.trust.unsettled(sample.Unsettled, sample.Replayed)

@@ -2,6 +2,8 @@ package stream
 
 import (
 	"github.com/freshet/freshet/internal/keeper/proof"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -52,18 +54,26 @@ type showing struct {
 	next   wal.LSN
 	unused origin.XID
 	// ended is what the last stream had validated past through.
-	ended Log
+	ended    Log
+	settling settling
 }
 
-// Unshown is the first position of which the primary may not show a commit yet.
-func (rd *Reader) Unshown() wal.LSN { return rd.showing.through + 1 }
+// Unshown is the first position that tokens must still name for the primary's sake.
+func (rd *Reader) Unshown(now clock.Instant) wal.LSN {
+	s := &rd.showing
+	if rd.prober.FeedMayPassDDL(now) && !flaw.On(flaw.SettleHidden) {
+		return min(s.through, s.settling.through) + 1
+	}
+	return s.through + 1
+}
 
 // noteShown takes a sample of the primary. The ends of transactions tell enough without a stream, and the stream does beside a long transaction.
-func (rd *Reader) noteShown(member int, primary *origin.Sample) {
+func (rd *Reader) noteShown(now clock.Instant, member int, primary *origin.Sample) {
 	s, l := &rd.showing, &rd.log
 	if s.run != primary.Started {
 		*s = showing{run: primary.Started}
 	}
+	s.settling.observe(rd.ledger.Member(member).Sent, now, primary)
 	if s.next == 0 {
 		s.next, s.unused = primary.Held, primary.UnusedXID
 	}

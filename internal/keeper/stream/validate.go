@@ -30,7 +30,7 @@ func (rd *Reader) validate(now clock.Instant) {
 		limit = min(limit, rd.ledger.Continuity.Received())
 		// It also flushes DDL before it shows it, and a replica may show that to a session meanwhile.
 		// Only a replica that has got further and shows the same facts, or a look at the primary's locks, rules that out.
-		if len(rd.config.Spec.Members) > 1 && ownFacts && !source.NoDDL && !flaw.On(flaw.HalfShown) {
+		if rd.prober.ReplicaMayShow(source.Sent) && ownFacts && !source.NoDDL && !flaw.On(flaw.HalfShown) {
 			limit = min(limit, rd.ledger.Continuity.Replayed())
 			if rd.ledger.Continuity.Replayed() < rd.facts.Since {
 				limit = min(limit, l.Checked)
@@ -67,10 +67,12 @@ func (rd *Reader) validate(now clock.Instant) {
 	}
 }
 
-// AsksForDDL is called once for each probe, and reports whether the replicas are too late for validate to wait for.
+// AsksForDDL is called once for each probe, and reports whether the replicas are too late for validate to wait for, or are members no more.
 func (rd *Reader) AsksForDDL(member int) bool {
-	if member != rd.stream.member || len(rd.config.Spec.Members) == 1 || !rd.ledger.Member(member).Primary {
+	if member != rd.stream.member || !rd.ledger.Member(member).Primary {
 		return false
+	} else if len(rd.config.Spec.Members) == 1 {
+		return rd.prober.Leftovers().Any()
 	}
 	late := rd.ledger.Continuity.Replayed() < rd.received
 	rd.received = rd.ledger.Continuity.Received()

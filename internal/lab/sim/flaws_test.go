@@ -34,7 +34,7 @@ func firstFailureByChance(t *testing.T, rule flaw.Flaw, s Scenario, seeds uint64
 }
 
 func TestEachHistoryFailsWithoutItsRule(t *testing.T) {
-	for _, h := range slices.Concat(histories, losses, recoveries, lookbacks, overlaps, emptiedLists, answeringTwins, spared, []history{halfShown}) {
+	for _, h := range slices.Concat(histories, losses, recoveries, lookbacks, overlaps, emptiedLists, answeringTwins, spared, loneHistories, []history{halfShown}) {
 		t.Run(string(h.rule), func(t *testing.T) {
 			if f := firstFailure(t, h.rule, h.Scenario, 2000); !slices.Contains(h.breaks, f.Violation.Promise) {
 				t.Errorf("the promise broken is not one of %q", h.breaks)

@@ -62,6 +62,8 @@ type Sample struct {
 	// Standbys are those that follow the member, and Subscribers its logical connections, which can acknowledge commits too.
 	// They may be 50 ms old, except on a primary with SyncStandbys.
 	Standbys, Subscribers []Standby
+	// IdleSlot is the lowest position of a physical slot that no connection uses, or zero. It is unset unless asked for.
+	IdleSlot wal.LSN
 	// Receiver is the process by which it followed another once Held had been read, or zero.
 	Receiver PID
 	// ReceiverName is that connection's application_name. It is empty unless the set-up's function tells.
@@ -134,6 +136,8 @@ type Question struct {
 	DDL bool
 	// Shown does the same for Sample.Shown.
 	Shown bool
+	// Progress has it find out Sample.IdleSlot, and bring the Flushed of its Standbys up to date.
+	Progress bool
 	// Page, if set, is for a primary with tickets to read.
 	Page *PagePermit
 	// Unhurried says that nothing waits for the answer. To spare an idle member, the probe may then risk a second round trip.

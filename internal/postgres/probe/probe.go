@@ -140,6 +140,10 @@ func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample 
 	conn := p.session.conn.Conn()
 	stop := context.AfterFunc(ctx, func() { socket.Abort(conn) })
 	question.DDL = question.DDL || question.Shown && p.session.showing.due()
+	var standbys progress
+	if question.Progress {
+		standbys.ask(p.session)
+	}
 	if sample, err = p.sample(ctx, question); err == nil && question.Shown {
 		err = p.session.showing.look(ctx, p.session, question, &sample)
 	}
@@ -151,6 +155,7 @@ func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample 
 	survives := reused && errors.Is(err, origin.ErrChanging)
 	if err == nil {
 		p.session.synchrony.reportLapse(&sample)
+		standbys.addTo(&sample)
 	} else if !survives {
 		p.Close()
 	}

@@ -1,6 +1,7 @@
 package pgmodel
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/freshet/freshet/internal/model/origin"
@@ -59,7 +60,7 @@ func (c *commit) unannounced() bool { return c.finishing && c.record.MayAlter }
 // streamed returns the commit as the member sends it, with the catalog of its moment.
 func (r *Record) streamed() origin.Commit {
 	commit := r.Commit
-	commit.Catalog, commit.Stamp = r.after.catalog, r.stamp()
+	commit.Catalog, commit.Stamp = cmp.Or(r.beside, r.after.catalog), r.stamp()
 	if r.mislabelled {
 		commit.Changes = slices.Clone(r.Changes)
 		for i := range commit.Changes {

@@ -80,7 +80,7 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 		m.Locks.setAdmission(session, m.primary && question.Admit.Timeline != 0 && question.Admit.Equal(m.history()))
 		s.NoDDL = question.DDL && m.primary && !slices.ContainsFunc(m.waiting, (*commit).alters)
 		s.Primary, s.Started, s.Clock, s.SyncStandbys = m.primary, m.started, m.now(), m.shard.syncStandbys
-		s.Standbys, s.Backlog = m.standbys(), !m.primary && m.restarted
+		s.Standbys, s.Backlog = m.standbys(question.Progress), !m.primary && m.restarted
 		if m.connected() {
 			s.Receiver, _ = m.pids()
 			s.ReceiverName = m.applicationName()
@@ -149,12 +149,12 @@ func (m *Member) shownThrough(held wal.LSN) map[string]wal.LSN {
 
 func (c *commit) alters() bool { return c.record.kind == tableCommit || c.record.MayAlter }
 
-func (m *Member) standbys() (standbys []origin.Standby) {
+func (m *Member) standbys(withProgress bool) (standbys []origin.Standby) {
 	for _, other := range append(slices.Clip(m.shard.Members), m.shard.spare) {
 		if other != nil && !other.Hidden && other.upstream == m && other.connected() {
 			_, sender := other.pids()
 			standby := origin.Standby{PID: sender, Name: other.applicationName()}
-			if !other.Slotless {
+			if !other.Slotless || withProgress {
 				standby.Flushed = other.tip().End
 			}
 			standbys = append(standbys, standby)

@@ -29,6 +29,8 @@ type commit struct {
 	done   func(Receipt)
 	// finishing says that it has stopped waiting for a replica.
 	finishing bool
+	// stall is how much longer than others it takes to show.
+	stall time.Duration
 }
 
 const minRecordBytes = 32
@@ -231,8 +233,10 @@ func (m *Member) rewrite(truncate bool) *Record {
 	return r
 }
 
-func (m *Member) commit(r *Record, done func(Receipt)) {
-	m.waiting = append(m.waiting, &commit{record: r, before: m.tip().after, done: done})
+func (m *Member) commit(r *Record, done func(Receipt)) { m.commitAndStall(r, 0, done) }
+
+func (m *Member) commitAndStall(r *Record, stall time.Duration, done func(Receipt)) {
+	m.waiting = append(m.waiting, &commit{record: r, before: m.tip().after, done: done, stall: stall})
 	m.append(r)
 	if !m.shard.Kind.Synchronous() {
 		m.acknowledge(r.End, false)
@@ -249,7 +253,7 @@ func (m *Member) acknowledge(through wal.LSN, byTier bool) {
 			m.shard.store.observer.Harmed(m.shard, "a stream acknowledged a commit that no replica has")
 		}
 		c.finishing = true
-		m.later(m.loop.Around(500*time.Microsecond)+m.loop.Between(0, m.shard.ShowDelay), func() { m.finish(c) })
+		m.later(m.loop.Around(500*time.Microsecond)+m.loop.Between(0, m.shard.ShowDelay)+c.stall, func() { m.finish(c) })
 	}
 }
 
