@@ -539,6 +539,28 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [J815](J815.md): A streamed page took its session back
 - [J816](J816.md): The Node.js middleware cut a long token's newest parts
 - [J817](J817.md): A query's object with private fields failed when wrapped
+- [F164](F164.md): Under a tracer, Django's connections stayed unwrapped
+- [V807](V807.md): A Python watch brought lost parts back, or reported a loss twice
+- [V809](V809.md): A watch that went on after a fork was silent for ever
+- [Y801](Y801.md): An interrupted read stopped all later ones
+- [Y802](Y802.md): An interrupted read emptied its session
+- [Y803](Y803.md): `close()` in a signal handler hung
+- [Y804](Y804.md): A streamed body lost the session that it had entered
+- [Y806](Y806.md): A commit raised another error than the server's
+- [Y807](Y807.md): A committed `atomic` block raised
+- [Y808](Y808.md): Pages that only read waited for replicas
+- [Y809](Y809.md): A 500 used up a `LOST`
+- [Y811](Y811.md): The line for SQLAlchemy missed open connections
+- [Y812](Y812.md): The token's query ate notifications
+- [Y813](Y813.md): A job's time limit was swallowed
+- [Y814](Y814.md): A daemon's first read closed its files
+- [Y815](Y815.md): After a fork under gevent, a read gave another key's row
+- [Y816](Y816.md): Under gevent, TLS spun on a frozen node
+- [Y817](Y817.md): Under eventlet, a write committed and then raised
+- [Y818](Y818.md): A pool's ping counted as a write
+- [Y819](Y819.md): Stopped event loops were kept
+- [python-cancelled-commit](python-cancelled-commit.md): A cancelled commit could hang
+- [python-cut-token](python-cut-token.md): Django's middleware cut a long token
 - [V806-node](V806-node.md): A Node.js watch brought lost writes back, repeated a loss, or gave a lost row
 - [V813](V813.md): One deeply nested row stopped all of a Node.js process's watches
 - [node-watch-clock](node-watch-clock.md): A Node.js watch forgot a node's hidden pause

@@ -14,5 +14,8 @@ The word `UESCAPE` marks a statement as a write.
 
 A `SELECT` that writes through a view or an operator is still missed, as the manual says. Its text does not show the write, and to ask the server would cost each read a query.
 
+The Python package does ask before it commits a transaction block whose queries looked like reads, which costs that block a round trip. Under autocommit the transaction has ended before the client could ask, and PostgreSQL keeps no sign of whether it wrote.
+We did not build a `BEGIN` around each such query. It would cost every read two round trips, and an interrupt could leave it open.
+
 ## Test
-The statements in clients/testdata/vectors.json.
+The statements in clients/testdata/vectors.json. In Python, `test_a_write_that_looks_like_a_read_gets_a_token`, which is expected to fail under autocommit.

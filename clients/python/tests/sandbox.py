@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
@@ -76,6 +77,13 @@ def kinds(token: str) -> set[str]:
 def free_addr() -> str:
     with socket.create_server(("127.0.0.1", 0)) as server:
         return f"127.0.0.1:{server.getsockname()[1]}"
+
+
+def run_green(kind: str, program: str, *arguments: str) -> None:
+    """Runs a program of green.py, under gevent, eventlet or threads."""
+    environment = {**os.environ, "PYTHONPATH": str(TESTS.parent / "src"), "EVENTLET_NO_GREENDNS": "yes"}
+    command = [sys.executable, "-W", "ignore", str(TESTS / "green.py"), kind, program, *arguments]
+    subprocess.run(command, env=environment, check=True, timeout=3 * PATIENCE)
 
 
 def stop(child: subprocess.Popen[bytes]) -> None:

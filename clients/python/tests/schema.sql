@@ -8,4 +8,6 @@ CREATE TABLE uncached (id serial PRIMARY KEY, code int UNIQUE DEFERRABLE INITIAL
 
 CREATE FUNCTION put(bigint, text) RETURNS void LANGUAGE sql
   AS 'INSERT INTO trips VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET status = $2';
+CREATE FUNCTION renew(bigint) RETURNS boolean LANGUAGE sql AS 'SELECT put($1, ''new''); SELECT true';
+CREATE OPERATOR !! (RIGHTARG = bigint, FUNCTION = renew);
 CREATE PROCEDURE put_and_fail(bigint, text) LANGUAGE plpgsql AS $$ BEGIN PERFORM put($1, $2); COMMIT; RAISE 'too late'; END $$;

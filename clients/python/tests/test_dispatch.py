@@ -28,13 +28,18 @@ def frame(kind: int, body: bytes = b"") -> bytes:
 
 
 class FakeNode:
-    """Holds every key. Its rows name its zone."""
+    """Holds every key. Its rows name its zone, but those of the table echo name their key."""
 
     def __init__(self, zone: str) -> None:
         self.zone = zone
         self.reply: Reply = wire.FOUND
         self.events: list[int] = [wire.FOUND]
         """The events that each new watch gets, in one reply."""
+        self.watch_tokens: list[bytes] = []
+        """The token that each new watch has come with."""
+        self.news: list[tuple[int, bytes]] = []
+        """Statuses and tokens for the latest watch, one for each reply."""
+        self._watch_id = b""
         self.lease_ms = 1400
         self.delay = 0.0
         self.delays = 0
@@ -68,7 +73,8 @@ class FakeNode:
         with connection, suppress(OSError):
             connection.recv(512)
             connection.sendall(b"+OK read\r\n" + frame(wire.HOLDING, json.dumps(holding).encode()))
-            while frames := inbox.push(connection.recv(1 << 20)):
+            while data := connection.recv(1 << 20):
+                frames = inbox.push(data)
                 self.packets += filter(None, [sum(kind == wire.GET for kind, _ in frames)])
                 if self.reply == "freeze":
                     continue
@@ -88,9 +94,17 @@ class FakeNode:
     def _changes(self, call: bytes) -> bytes:
         time.sleep(0.02)
         text, events = json.dumps({"from": self.zone}).encode(), b""
+        if self.news and self._watch_id:
+            status, token = self.news.pop(0)
+            events = self._watch_id + struct.pack("<BHI16s", status, len(token), len(text), b"digest") + token + text
         while call:
-            for status in [] if call[0] else self.events:
-                events += call[1:5] + struct.pack("<BHI16s", status, 0, len(text), b"digest") + text
+            if not call[0]:
+                key_bytes, token_bytes = struct.unpack_from("<HH", call, 5)
+                self._watch_id, token = call[1:5], call[25 + key_bytes :][:token_bytes]
+                self.watch_tokens.append(token)
+                for status in self.events:
+                    events += self._watch_id + struct.pack("<BHI16s", status, len(token), len(text), b"digest")
+                    events += token + text
             call = call[5 if call[0] else 25 + sum(struct.unpack_from("<HH", call, 5)) :]
         return frame(wire.CHANGES, struct.pack("<H", self.lease_ms) + events)
 
@@ -99,6 +113,8 @@ class FakeNode:
         if isinstance(self.reply, str):
             return frame(wire.PENDING if self.reply == "hold" else wire.ANSWER, get[:4])
         text = json.dumps({"from": self.zone}) if self.reply == wire.FOUND else f"{self.zone} is too busy"
+        if get[9:].startswith(b"echo:"):
+            text = json.dumps({"key": get[9:][: get[7]].decode()})
         return frame(wire.ANSWER, get[:4] + struct.pack("<BHH", self.reply, 1900, 0) + text.encode())
 
 

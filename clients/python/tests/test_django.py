@@ -1,5 +1,7 @@
 import asyncio
+import builtins
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import django
@@ -9,12 +11,13 @@ from asgiref.sync import sync_to_async
 from django.conf import settings
 from django.db import connections, models, transaction
 from django.http import HttpResponse, HttpResponseRedirect, StreamingHttpResponse
-from django.test import AsyncClient, Client
+from django.test import AsyncClient, Client, override_settings
 from django.urls import path
 
 import freshet
 from freshet._http import digest
-from sandbox import DYING, Sandbox, astatus_of, kinds, other_database, status_of
+from freshet._tokens import current
+from sandbox import DYING, PUT, Sandbox, astatus_of, kinds, other_database, status_of
 
 View = Callable[[], Any]
 views: list[View] = []
@@ -158,13 +161,92 @@ def test_a_response_that_others_may_get_names_no_key() -> None:
 
 
 @pytest.mark.parametrize(("parts", "only_additions"), [(300, True), (600, False)])
-def test_a_long_token_is_cut_to_fit(parts: int, only_additions: bool) -> None:
+def test_a_long_token_that_cannot_be_joined_loses_no_part(parts: int, only_additions: bool) -> None:
     token = ",".join(f"f1.{shard}.1.1.100" for shard in range(parts))
     response = request(HttpResponse, token, "GET")
-    assert len(response["Freshet-Token"]) <= 3 << 10
-    assert "strict" in kinds(response["Freshet-Token"])
+    assert kinds(response["Freshet-Token"]) == {"strict"} if only_additions else response["Freshet-Token"] == token
     assert response["Freshet-Token-Replaces"] == ("" if only_additions else digest(token))
     assert response.get("Cache-Control") == ("no-store" if only_additions else None)
+
+
+def test_a_long_token_is_joined_in_a_response_and_in_a_call(cache: freshet.Cache) -> None:
+    tickets = ",".join(f"f2.p.0.0.1.1.1.1.{0x1000 + xid:x}.{xid:x}" for xid in range(0x100, 0x300))
+
+    def view() -> None:
+        assert cache.current_session
+        cache.current_session.add(tickets)
+
+    with cache.session(tickets) as session:
+        assert session.outgoing("GET").headers["Freshet-Token"] == "f2.m.0.0.1.1.1.1.12ff.2ff.100"
+    assert request(view)["Freshet-Token"] == "f2.m.0.0.1.1.1.1.12ff.2ff.100"
+
+
+def failing_middleware(_: object) -> Callable[[object], object]:
+    return lambda _: views[-1]()
+
+
+@pytest.mark.parametrize("middleware", [[], [f"{__name__}.failing_middleware"]])
+@pytest.mark.parametrize("is_grouped", [False, True])
+@pytest.mark.parametrize(("kind", "status"), [(freshet.RefusedError, 503), (freshet.WriteLostError, 409)])
+def test_a_failed_read_has_its_status_wherever_it_was_made(
+    middleware: list[str], is_grouped: bool, kind: type[freshet.FreshetError], status: int
+) -> None:
+    def view() -> None:
+        raise builtins.ExceptionGroup("tasks", [kind("why")]) if is_grouped else kind("why")
+
+    views.append(view)
+    with override_settings(MIDDLEWARE=["freshet.django.Middleware", *middleware]):
+        assert Client(raise_request_exception=False).post("/").status_code == status
+
+
+def test_no_server_error_uses_up_a_loss() -> None:
+    def view() -> Any:
+        tokens = current.get()
+        assert tokens
+        tokens.forget(tokens.begin(), "")
+        return HttpResponse(status=502)
+
+    response = request(view, "f1.0.1.1.1")
+    assert (response.status_code, response["Freshet-Token"]) == (409, "")
+
+
+def test_a_streamed_body_keeps_the_session_that_it_enters(cache: freshet.Cache) -> None:
+    def body() -> Iterator[str]:
+        with cache.session("f1.0.1.1.7"):
+            for _ in range(3):
+                yield cache.current_session.token if cache.current_session else ""
+
+    response = request(lambda: StreamingHttpResponse(body()))
+    assert kinds(response["Freshet-Token"]) == {"strict"}
+    assert list(response.streaming_content) == [b"f1.0.1.1.7"] * 3
+    assert cache.current_session is None
+
+
+@pytest.mark.parametrize("lost_by", ["write", "read"])
+def test_a_thread_that_has_lost_the_session_misses_no_write(
+    box: Sandbox, cache: freshet.Cache, trip: int, lost_by: str
+) -> None:
+    db = cache.wrap(box.db())
+
+    def view() -> Any:
+        with ThreadPoolExecutor(1) as thread:
+            if lost_by == "write":
+                thread.submit(db.execute, PUT, [trip, "new"]).result()
+                return HttpResponse(status_of(cache, trip))
+            db.execute(PUT, [trip, "new"])
+            return HttpResponse(thread.submit(status_of, cache, trip).result())
+
+    assert request(view).content == b"new"
+
+
+def test_a_connection_that_cannot_be_wrapped_fails_each_request(
+    model: Any, trip: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    connections.close_all()
+    monkeypatch.setattr("freshet._psycopg._wrap_connection", lambda *_: 1 / 0)
+    for _ in range(3):
+        with pytest.raises(ZeroDivisionError):
+            updated(model.objects, trip)
 
 
 @pytest.mark.parametrize(

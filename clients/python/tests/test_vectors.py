@@ -9,8 +9,8 @@ import pytest
 from django.http.response import ResponseHeaders
 
 import freshet
-from freshet import _http, _statements, _tokens, _wire
-from sandbox import ROOT, kinds
+from freshet import _http, _join, _statements, _tokens, _wire
+from sandbox import ROOT
 
 VECTORS = json.loads((ROOT / "clients/testdata/vectors.json").read_text())
 
@@ -33,7 +33,7 @@ def test_digest(case: Any) -> None:
 def test_a_part_passes_for_one_and_loses_only_its_key(case: Any) -> None:
     text = case["text"]
     assert _tokens.is_well_formed(text)
-    assert _tokens.without_key(text) == (text.rpartition(".")[0] if case["key"] and not _tokens.is_note(text) else text)
+    assert _tokens.without_key(text) == (text.rpartition(".")[0] if case["key"] and not _join.is_note(text) else text)
 
 
 @each("gets")
@@ -90,10 +90,47 @@ def test_session(case: Any) -> None:
             assert sorted(_tokens.parts_of(tokens.text)) == step["holds"]
 
 
-def test_a_session_past_the_limit_gets_the_strict_part() -> None:
+def test_a_session_past_the_limit_is_joined() -> None:
     tokens = _tokens.Tokens(",".join(f"f1.0.1.1.{lsn:x}" for lsn in range(5000)))
-    assert len(tokens.text) < 32768
-    assert kinds(tokens.text) == {"token", "strict"}
+    assert tokens.text == f"f1.0.1.1.{4999:x}"
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_joined_token_covers_each_of_its_parts(seed: int) -> None:
+    chance = random.Random(seed)
+    tickets = [(chance.randrange(3), chance.randrange(1 << 30), chance.randrange(1 << 20)) for _ in range(200)]
+    positions = [(chance.randrange(3), chance.randrange(2) << 48 | chance.randrange(1 << 30)) for _ in range(200)]
+    others = [NOTE + ".a2V5", "f9.unknown"]
+    parts = [f"f2.p.{shard}.0.1.1.1.1.{mark:x}.{xid:x}.a2V5" for shard, mark, xid in tickets] + others
+    parts += [f"f1.{shard}.1.1.{lsn:x}.a2V5" for shard, lsn in positions]
+    chance.shuffle(parts)
+    wanted = set(others)
+    for shard in range(3):
+        marks, xids = zip(*(ticket[1:] for ticket in tickets if ticket[0] == shard), strict=True)
+        wanted.add(f"f2.m.{shard}.0.1.1.1.1.{max(marks):x}.{max(xids):x}.{min(xids):x}")
+        for badge in range(2):
+            wanted.add(f"f1.{shard}.1.1.{max(lsn for at, lsn in positions if (at, lsn >> 48) == (shard, badge)):x}")
+    half = _join.joined(parts[:200], 100)
+    assert set(_join.joined(parts, 100)) == set(_join.joined(half + parts[200:], 100)) == wanted
+
+
+@pytest.mark.parametrize("sql", ["", ";", "/* page */ SELECT count(*) FROM t", "-- a\nSELECT to_char(now(), 'Y')"])
+def test_a_ping_or_a_leading_comment_is_no_write(sql: str) -> None:
+    assert not _statements.may_write(sql)
+
+
+@pytest.mark.parametrize("sql", ["/* a /* b */ SELECT */ CALL c", "/* update */ TABLE t", "/* SELECT 1 */ CALL c"])
+def test_a_leading_comment_hides_no_write(sql: str) -> None:
+    assert _statements.may_write(sql)
+
+
+def test_a_session_is_shortened_by_one_caller_at_a_time() -> None:
+    tokens, claims = _tokens.Tokens(), []
+    for batch in range(3):
+        tokens.add(",".join(f"f1.{batch}.1.1.{lsn:x}" for lsn in range(200)))
+        claims.append(tokens.claim_shortening(3600))
+    tokens.end_shortening()
+    assert [*claims, tokens.claim_shortening(3600)] == [True, False, False, True]
 
 
 @each("responses")

@@ -3,19 +3,24 @@
 import struct
 import threading
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from typing import Any
 
 import pytest
 
 import freshet
 from freshet import _wire as wire
 from freshet._skew import Skew
+from freshet._tokens import Tokens
 from freshet._watch_wire import Event, parse_changes
 from sandbox import PATIENCE, eventually
-from test_dispatch import Pair, pair
+from test_dispatch import FakeNode, Pair, pair
 
 __all__ = ["pair"]
+
+A, B = "f1.0.1.1.1", "f1.1.1.1.1"
 
 
 def first(cache: freshet.Cache) -> object:
@@ -58,21 +63,22 @@ def test_a_crowd_shortens_the_lease_and_is_no_larger_than_can_be_told(
 
 
 def test_a_crowd_of_threads_does_not_queue_ahead_of_the_watchers_thread(pair: Pair) -> None:
-    watcher = pair.cache.watch("t:1")._watcher
-    lock, queue, lengths = watcher.lock, [], []
+    owner = pair.cache.watch("t:1")._find_watcher().owner
+    lock, queue, lengths = owner._lock, [], []
 
     class SlowLock:
-        def __enter__(self) -> None:
+        def acquire(self, timeout: float) -> bool:
             queue.append(self)
             lengths.append(len(queue))
             lock.acquire()
             queue.pop()
             time.sleep(0.001)
+            return True
 
-        def __exit__(self, *_: object) -> None:
+        def release(self) -> None:
             lock.release()
 
-    watcher.lock = SlowLock()  # type: ignore[assignment]
+    owner._lock = SlowLock()  # type: ignore[assignment]
     with ThreadPoolExecutor(50) as threads:
         list(threads.map(first, [pair.cache] * 50))
     assert len(lengths) >= 100
@@ -99,6 +105,42 @@ def test_a_lease_ends_while_the_machine_is_suspended(pair: Pair, monkeypatch: py
         assert isinstance(next(updates).error, freshet.NotCurrentError)
     finally:
         giving_up.cancel()
+
+
+@pytest.fixture
+def node() -> Iterator[tuple[FakeNode, Tokens, Iterator[freshet.Update]]]:
+    """A session with two parts, whose watch has given its first row."""
+    node = FakeNode("only")
+    with node.server, freshet.connect(node.addr, timeout=PATIENCE) as cache, cache.session(f"{A},{B}") as session:
+        updates = (each for each in cache.watch("t:1") if not isinstance(each.error, freshet.NotCurrentError))
+        assert next(updates).row
+        yield node, session._tokens, updates
+
+
+def test_a_watch_gives_no_row_and_no_part_from_before_its_sessions_losses(node: Any) -> None:
+    fake, tokens, updates = node
+    fake.news.append((wire.FOUND, f"{A},{B}".encode()))
+    tokens.forget(tokens.begin(), B)
+    tokens.forget(tokens.begin(), "")
+    assert next(updates).row
+    assert (tokens.text, fake.watch_tokens[-1]) == ("", b"")
+
+
+def test_a_watchs_row_replaces_the_part_of_its_last(node: Any) -> None:
+    fake, tokens, updates = node
+    for lsn in range(5, 8):
+        fake.news.append((wire.FOUND, f"f1.0.1.1.{lsn}".encode()))
+        assert next(updates).row
+    assert tokens.text == "f1.0.1.1.7"
+
+
+def test_a_watch_sends_all_of_its_session_before_it_reports_a_loss(node: Any) -> None:
+    fake, tokens, updates = node
+    tokens.add("f1.0.1.1.9")
+    fake.events = [wire.LOST]
+    fake.news.append((wire.LOST, B.encode()))
+    assert isinstance(next(updates).error, freshet.WriteLostError)
+    assert b"f1.0.1.1.9" in fake.watch_tokens[-1]
 
 
 def test_the_time_that_a_node_has_lost_comes_off_a_lease_that_was_proved_before_it_woke() -> None:

@@ -279,7 +279,7 @@ def test_a_late_token_holds_back_no_result_and_harms_no_statement(box: Sandbox, 
     def done(result: Any) -> Any:
         return result if blocking else run(result)
 
-    waits = "SET LOCAL lock_timeout = '60s'; SELECT pg_advisory_xact_lock(1); SELECT 'f1.late'"
+    waits = "SET LOCAL lock_timeout = 0; SELECT pg_advisory_xact_lock(1); SELECT 'f1.late'"
     with other_database(box, waits) as dsn, psycopg.connect(dsn, autocommit=True) as holder, hasty.session() as session:
         holder.execute("SELECT pg_advisory_lock(1)")
         db = hasty.wrap(
@@ -289,9 +289,9 @@ def test_a_late_token_holds_back_no_result_and_harms_no_statement(box: Sandbox, 
         done(cursor.executemany(insert, [[1]]) if piped else cursor.execute(insert, [1]))
         assert cursor.rowcount == 1
         done(db.commit())
-        assert (kinds(session.token), db.info.transaction_status.name) == ({"strict"}, "ACTIVE")
-        holder.execute("SELECT pg_advisory_unlock(1)")
+        assert kinds(session.token) == {"strict"}
         assert done(done(db.execute("SELECT 2")).fetchall()) == [(2,)]
+        assert holder.execute("SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted").rowcount == 0
         done(db.close())
 
 

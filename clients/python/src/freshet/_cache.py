@@ -1,17 +1,21 @@
-import os
 import ssl
-import threading
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import AbstractContextManager, suppress
 from time import monotonic
 from typing import Any, TypeVar
 
 from . import _wire as wire
-from ._errors import ClosedError, FreshetError, InvalidError
+from ._calls import renewed
+from ._cell import Cell
+from ._cluster import Known
+from ._errors import ClosedError, FreshetError, InvalidError, UnavailableError
+from ._interrupts import is_interrupt
 from ._link import Options, split_address
-from ._reads import Steps, read, shorten
+from ._owner import RetiredError, start_thread
+from ._reads import Steps, astray, read, shorten
+from ._requests import is_adrift
 from ._rows import Row
-from ._session import Session, entered
+from ._session import Session, checked, new_session
 from ._snapshot import read_snapshot
 from ._tokens import Tokens, current
 from ._waiting import Engine
@@ -19,6 +23,7 @@ from ._watch import Watch
 from ._watcher import Watcher
 
 T = TypeVar("T")
+E = TypeVar("E", bound=Engine)
 
 DEFAULT_TIMEOUT = 1.0
 _MAX_TIMEOUT = 1e6
@@ -53,7 +58,7 @@ def connect(
     cache = Cache(Options(listed, password, context, zone, background), _checked(timeout))
     if wait:
         try:
-            cache._start(wait=True)
+            cache._connect()
         except BaseException:
             cache.close()
             raise
@@ -79,9 +84,9 @@ class Cache:
         self._options = options
         self._timeout = timeout
         self._closed = False
-        self._engines: dict[int, Engine] = {}
-        """By process id. Some servers fork without running Python's hooks, so each read looks its own up."""
-        self._watchers: dict[int, Watcher] = {}
+        self._known = Known()
+        self._engine: Cell[Engine | None] = Cell(None)
+        self._watcher: Cell[Watcher | None] = Cell(None)
 
     def get(self, key: str, *, strict: bool = False, causal: bool = False, timeout: float | None = None) -> Row | None:
         """Returns a key's row, or None if there is none."""
@@ -107,11 +112,11 @@ class Cache:
 
     def get_snapshot(self, keys: Iterable[str], *, timeout: float | None = None) -> list[Any]:
         """Is get_many that shows each shard at one position in its log. In a session it is causal."""
-        return self._run(read_snapshot(_keys(keys), current.get(), self._deadline(timeout)))
+        return self._run(self._snapshot(_keys(keys), timeout))
 
     async def aget_snapshot(self, keys: Iterable[str], *, timeout: float | None = None) -> list[Any]:
         """Is get_snapshot for asyncio."""
-        return await self._arun(read_snapshot(_keys(keys), current.get(), self._deadline(timeout)))
+        return await self._arun(self._snapshot(_keys(keys), timeout))
 
     def get_list(
         self, key: str, *, strict: bool = False, causal: bool = False, timeout: float | None = None
@@ -131,8 +136,7 @@ class Cache:
         Within 2 s of a write, it has yielded that or a newer one, or a NotCurrentError. It begins from the caller's
         session.
         """
-        watcher = self._watchers.get(os.getpid()) or self._start_watcher()
-        return Watch(watcher, key, current.get(), self._shorten_later)
+        return Watch(lambda: self._usable(self._watcher, Watcher), key, current.get(), self._shorten_later)
 
     def shard_of(self, key: str, *, timeout: float | None = None) -> int:
         """Returns the number of the shard to write a key's row to. It asks a node, and follows a move within 2 s."""
@@ -144,9 +148,7 @@ class Cache:
 
     def session(self, token: str = "") -> AbstractContextManager[Session]:
         """Runs a block, and the tasks that it starts, in a new session. A token resumes that one's session."""
-        tokens = Tokens()
-        Session(tokens).add(token)
-        return entered(tokens)
+        return new_session(checked(token))
 
     @property
     def current_session(self) -> Session | None:
@@ -155,11 +157,12 @@ class Cache:
         return Session(tokens) if tokens else None
 
     def wrap(self, target: T) -> T:
-        """Makes a psycopg 3 connection or pool, or django.db.connections, tell each session of its writes.
+        """Makes the target tell each session of its writes, and returns it.
 
-        It returns the same object.
+        It is a psycopg 3 connection or pool, an SQLAlchemy engine, or django.db.connections.
         """
-        from ._psycopg import Terms, wrap
+        from ._commits import Terms
+        from ._psycopg import wrap
 
         terms = Terms(self._timeout, self._shorten_later)
         if type(target).__module__ == "django.db.utils":
@@ -171,12 +174,10 @@ class Cache:
         return target
 
     def close(self) -> None:
-        """Fails the waiting reads and the watches, and closes this process's connections."""
+        """Fails the waiting reads and the watches, and has this process's connections closed. It never blocks."""
         self._closed = True
-        if engine := self._engines.get(os.getpid()):
-            engine.close()
-        if watcher := self._watchers.get(os.getpid()):
-            watcher.engine.close()
+        for engine in filter(None, [self._engine.value, self._watcher.value]):
+            engine.retire()
 
     def __enter__(self) -> "Cache":
         return self
@@ -189,58 +190,77 @@ class Cache:
         if causal and not tokens:
             raise InvalidError("a causal read needs a session")
         mode: wire.Mode = wire.STRICT if strict else wire.CAUSAL if causal else wire.SESSION if tokens else wire.BOUNDED
-        return read(keys, mode, tokens, self._deadline(timeout))
+        if not is_adrift(tokens):
+            return read(keys, mode, tokens, self._deadline(timeout))
+        tokens = tokens or Tokens()
+        if mode == wire.CAUSAL:
+            tokens.add_strict_part()
+        else:
+            mode = wire.STRICT
+        return astray(read(keys, mode, tokens, self._deadline(timeout)), tokens)
+
+    def _snapshot(self, keys: tuple[str, ...], timeout: float | None) -> Steps[list[Any]]:
+        tokens = current.get()
+        if not is_adrift(tokens):
+            return read_snapshot(keys, tokens, self._deadline(timeout))
+        tokens = tokens or Tokens()
+        tokens.add_strict_part()
+        return astray(read_snapshot(keys, tokens, self._deadline(timeout)), tokens)
 
     def _deadline(self, timeout: float | None) -> float:
         return monotonic() + (self._timeout if timeout is None else _checked(timeout))
 
     def _run(self, steps: Steps[T]) -> T:
-        engine = self._engines.get(os.getpid()) or self._start()
         try:
+            calls = next(steps)
             while True:
-                engine.wait(next(steps))
+                try:
+                    self._usable(self._engine, Engine).wait(calls)
+                except RetiredError:
+                    if monotonic() < calls[0].batch.deadline or self._closed:
+                        calls = renewed(calls)
+                        continue
+                calls = steps.send(list(calls[0].batch.outcomes))
         except StopIteration as stop:
             result: T = stop.value
             return result
 
     async def _arun(self, steps: Steps[T]) -> T:
-        engine = self._engines.get(os.getpid()) or self._start()
         try:
+            calls = next(steps)
             while True:
-                await engine.ended(next(steps))
+                with suppress(RetiredError):
+                    await self._usable(self._engine, Engine).ended(calls)
+                batch = calls[0].batch
+                if batch.left and (monotonic() < batch.deadline or self._closed):
+                    calls = renewed(calls)
+                else:
+                    calls = steps.send(list(batch.outcomes))
         except StopIteration as stop:
             result: T = stop.value
             return result
 
-    def _start(self, *, wait: bool = False) -> Engine:
-        """Starts this process's engine. It takes no lock, since a fork may have copied one that was held."""
-        pid, new = os.getpid(), Engine(self._options)
-        with new.dispatcher.lock:
-            if self._closed:
-                raise ClosedError("the cache has been closed")
-            engine = self._engines.setdefault(pid, new)
-            if engine is not new:
-                return engine
-            for parent in self._engines.keys() - {pid}:
-                engine.dispatcher.cluster.inherit(self._engines.pop(parent).dispatcher.cluster)
-        engine.start(wait=wait)
-        return engine
+    def _connect(self) -> None:
+        while True:
+            with suppress(RetiredError):
+                return self._usable(self._engine, Engine).connect()
 
-    def _start_watcher(self) -> Watcher:
-        pid, new = os.getpid(), Watcher(Engine(self._options))
-        cluster = new.engine.dispatcher.cluster
-        readers = (self._engines.get(pid) or self._start()).dispatcher
-        with readers.lock:
-            if self._closed:
-                raise ClosedError("the cache has been closed")
-            watcher = self._watchers.setdefault(pid, new)
-            if watcher is not new:
-                return watcher
-            for parent in self._watchers.keys() - {pid}:
-                cluster.inherit(self._watchers.pop(parent).engine.dispatcher.cluster)
-            cluster.join(readers.cluster)
-        watcher.start()
-        return watcher
+    def _usable(self, cell: Cell[E | None], make: Callable[[Options, Known], E]) -> E:
+        """Returns this process's engine, which is a new one after a fork or an interruption."""
+        engine = cell.value
+        if not self._closed and not (engine and engine.owner.usable):
+            try:
+                new = make(self._options, self._known)
+            except OSError as error:  # The process has no descriptor left.
+                if is_interrupt(error):
+                    raise
+                raise UnavailableError(f"cannot connect: {error}") from error
+            engine = cell.update(lambda old: old if old and old.owner.usable else new)
+        if self._closed or not engine:
+            if engine:
+                engine.retire()
+            raise ClosedError("the cache has been closed")
+        return engine
 
     def _shorten_later(self, tokens: Tokens) -> None:
         """Neither a write nor a watch waits for this."""
@@ -248,10 +268,14 @@ class Cache:
         def work() -> None:
             with suppress(FreshetError):
                 self._run(shorten(tokens, self._deadline(None)))
+                self._shorten_later(tokens)  # It may have grown meanwhile.
 
-        if tokens.claim_shortening():
-            with suppress(RuntimeError):  # No thread can be started.
-                threading.Thread(target=work, name="freshet-shorten", daemon=True).start()
+        try:
+            if tokens.claim_shortening(self._timeout):
+                start_thread(work)
+        except RuntimeError as error:  # No thread can be started.
+            if is_interrupt(error):
+                raise
 
 
 def _keys(keys: Iterable[str]) -> tuple[str, ...]:

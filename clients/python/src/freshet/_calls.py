@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from . import _wire as wire
 from ._errors import FreshetError, InvalidError
 from ._rows import Tables
+from ._tokens import sendable
 
 if TYPE_CHECKING:
     from ._link import Link
@@ -31,6 +32,10 @@ class Answer(NamedTuple):
     tables: Tables
 
 
+Outcome = Answer | FreshetError | None
+"""None if the call has not ended."""
+
+
 class Batch:
     """The gets of one read, whose caller waits for all of them."""
 
@@ -38,17 +43,23 @@ class Batch:
 
     def __init__(self, size: int, mode: wire.Mode, token: str, deadline: float) -> None:
         self.mode = mode
-        self.token = token.encode()
+        self.token = sendable(token).encode()
         self.deadline = deadline
         """By time.monotonic()."""
         self.lot = randrange(1, 1 << 16) if size > 1 else 0
-        self.outcomes: list[Answer | FreshetError | None] = [None] * size
+        self.outcomes: list[Outcome] = [None] * size
         self.left = size
-        self.wake: Callable[[Batch], None] | None = None
-        """Called under the dispatcher's lock when nothing is left."""
+        self.wake: Callable[[Batch], object] | None = None
+        """Called under the owner's lock when nothing is left."""
 
     def calls(self, keys: Sequence[str]) -> list["Call"]:
         return [Call(self, index, key) for index, key in enumerate(keys)]
+
+
+def renewed(calls: list["Call"]) -> list["Call"]:
+    """Returns the same gets in a new batch, which shares nothing with the old."""
+    old = calls[0].batch
+    return Batch(len(calls), old.mode, old.token.decode(), old.deadline).calls([call.key for call in calls])
 
 
 class Call:

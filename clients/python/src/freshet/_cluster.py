@@ -1,20 +1,19 @@
 """Keeps a link to each node of one cluster. Each node says which keys it holds, so nodes need not agree."""
 
 import selectors
-import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from random import random
 
-from ._errors import InvalidError, UnavailableError
+from ._errors import FreshetError, InvalidError, UnavailableError
+from ._interrupts import is_interrupt
 from ._link import Link, Options, RejectionError, dial
+from ._owner import Owner, RetiredError, start_thread
 from ._skew import Skew
 from ._wire import Holding
 
-_COMPANY = 0.2
-"""How long connecting waits for the other nodes, once one has answered."""
 _FIRST_REDIAL = 0.05
 _LAST_REDIAL = 1.0
 _REMEMBER = 3600.0
@@ -36,53 +35,44 @@ class _Address:
     """The node that last answered here, which another address may lead to as well."""
 
 
+@dataclass
+class Known:
+    """What a cache has learned of its cluster. All its connections share this, and it outlasts them."""
+
+    latest: Holding | None = None
+    """The latest holding, which names the cluster, and says where to look when every node is gone."""
+    skews: dict[str, Skew] = field(default_factory=dict)
+
+
 class Cluster:
     """Its methods are called with the lock held. Each dial has a thread of its own, since finding a host blocks."""
 
-    def __init__(self, options: Options, lock: threading.Lock, lost: Callable[[Link], None]) -> None:
+    def __init__(self, options: Options, known: Known, owner: Owner, lost: Callable[[Link], None]) -> None:
         self.links: list[Link] = []
         """The nodes that have answered, in the order that this process prefers. The list is replaced, never changed."""
-        self.selector = selectors.DefaultSelector()
-        self.open = True
         self._options = options
         self._lost = lost
-        self._dial_ended = threading.Condition(lock)
+        self._known = known
+        self._owner = owner
         self._addresses: dict[str, _Address] = {}
-        self._skews: dict[str, Skew] = {}
         self._tastes: dict[int, float] = {}
         """This process's random liking for each group. It keeps to one, so that its reads share packets."""
-        self._latest: Holding | None = None
-        """The latest holding, which names the cluster, and says where to look when every node is gone."""
-
-    def inherit(self, parent: "Cluster") -> None:
-        """Takes over from the process that forked this one, whose sockets must be neither used nor shut down."""
-        self._latest, self._skews = parent._latest, parent._skews
-        for link in parent.links:
-            link.socket.close()
-
-    def join(self, other: "Cluster") -> None:
-        """Keeps to the same cluster as other connections of this process do."""
-        self._latest = other._latest
 
     @property
     def dialing(self) -> bool:
         return any(address.dialing for address in self._addresses.values())
 
-    def await_nodes(self) -> None:
-        """Returns once a node has answered and the others have had a moment to."""
+    @property
+    def has_outcome(self) -> bool:
+        """Whether a node has answered, or each given address has failed."""
+        return bool(self.links) or all(self._addresses[addr].error for addr in self._options.addrs)
 
-        def all_tried() -> bool:
-            return all(self._addresses[addr].error for addr in self._options.addrs)
-
-        self._dial_ended.wait_for(lambda: self.links or all_tried())
-        if self.links:
-            self._dial_ended.wait_for(lambda: not self.dialing, _COMPANY)
-        errors = [self._addresses[addr].error for addr in self._options.addrs]
+    def failure(self) -> FreshetError | None:
+        """Says why connecting has failed, if it has."""
         fatal = StrangerError if self.links else RejectionError
-        if any(isinstance(error, fatal) for error in errors):
-            raise InvalidError(self.trouble())
-        if not self.links:
-            raise UnavailableError(self.trouble())
+        if any(isinstance(self._addresses[addr].error, fatal) for addr in self._options.addrs):
+            return InvalidError(self.trouble())
+        return None if self.links else UnavailableError(self.trouble())
 
     def trouble(self) -> str:
         """Says what is wrong with the addresses that have no node."""
@@ -105,14 +95,14 @@ class Cluster:
 
     def dial(self, now: float) -> None:
         """Dials each address that is due, and forgets those that no node lists any more."""
-        holdings = [link.holding for link in self.links] + ([self._latest] if self._latest else [])
+        holdings = [link.holding for link in self.links] + ([self._known.latest] if self._known.latest else [])
         wanted = {*self._options.addrs, *(addr for holding in holdings for addr in holding.addrs)}
         for addr, address in list(self._addresses.items()):
             if addr not in wanted and not address.link and not address.dialing:
                 del self._addresses[addr]
-        for name, skew in list(self._skews.items()):
+        for name, skew in list(self._known.skews.items()):
             if now - skew.sampled_at > _REMEMBER and not self._named(name):
-                del self._skews[name]
+                self._known.skews.pop(name, None)
         for addr in wanted:
             address = self._addresses.setdefault(addr, _Address())
             if address.link or address.dialing or now < address.redial_at:
@@ -133,8 +123,8 @@ class Cluster:
             if not link.open:
                 return None
         address.pause, address.error = _FIRST_REDIAL, None
-        link.holding = self._latest = holding
-        link.skew = self._skews.setdefault(holding.name, link.skew)
+        link.holding = self._known.latest = holding
+        link.skew = self._known.skews.setdefault(holding.name, link.skew)
         self._tastes.setdefault(holding.group, random())
         self.links = sorted(dict.fromkeys([*self.links, link]), key=self._distance)
         return self.dial(time.monotonic())
@@ -144,44 +134,50 @@ class Cluster:
             return
         link.open = False
         self.links = [other for other in self.links if other is not link]
-        self.selector.unregister(link.socket)
-        link.socket.close()
+        self._owner.close(link.socket)
         self._failed(self._addresses[link.addr], error)
         self._lost(link)
 
     def close(self) -> None:
-        """Closes the links. The selector is left to the collector, since a thread or an event loop may be using it."""
-        self.open = False
-        for link in self.links:
-            self.drop(link, ConnectionError("the cache is closed"))
+        """Closes the links of a retired owner, whatever state they are in."""
+        for link in {*self.links, *(address.link for address in list(self._addresses.values()) if address.link)}:
+            self._owner.close(link.socket)
 
     def _start_dialing(self, addr: str, address: _Address) -> None:
         address.dialing = True
         try:
-            threading.Thread(target=self._dial, args=(addr, address), name="freshet-dial", daemon=True).start()
+            start_thread(self._dial, addr, address)
         except RuntimeError as error:  # The process has too many threads, or is exiting.
-            address.dialing = False
-            self._failed(address, error)
+            if is_interrupt(error):
+                raise
+            self._dialed(address, error)
 
     def _dial(self, addr: str, address: _Address) -> None:
+        outcome: Link | Exception | None = None
         try:
-            outcome: Link | Exception = dial(addr, self._options)
-        except Exception as error:
-            outcome = error
-        with self._dial_ended:
-            address.dialing = False
-            self._dial_ended.notify_all()
-            if isinstance(outcome, Exception):
-                self._failed(address, outcome)
-            elif not self.open:
-                outcome.socket.close()
-            else:
-                address.link = outcome
-                self.selector.register(outcome.socket, selectors.EVENT_READ, outcome)
-                self.adopt(outcome, outcome.holding)
-                outcome.ping(time.monotonic())
-                with suppress(OSError):  # The next poll finds the connection broken.
-                    outcome.flush()
+            try:
+                outcome = dial(addr, self._options, self._owner)
+            except Exception as error:
+                outcome = error
+            self._owner.run(self._dialed, address, outcome)
+        except BaseException as error:
+            self._owner.retire()
+            if isinstance(outcome, Link) and address.link is not outcome:
+                self._owner.close(outcome.socket)
+            if not isinstance(error, RetiredError):
+                raise
+
+    def _dialed(self, address: _Address, outcome: Link | Exception) -> None:
+        address.dialing = False
+        if isinstance(outcome, Exception):
+            self._failed(address, outcome)
+            return
+        address.link = outcome
+        self._owner.selector.register(outcome.socket, selectors.EVENT_READ, outcome)
+        self.adopt(outcome, outcome.holding)
+        outcome.ping(time.monotonic())
+        with suppress(OSError):  # The next poll finds the connection broken.
+            outcome.flush()
 
     def _failed(self, address: _Address, error: BaseException) -> None:
         address.link, address.error = None, error.with_traceback(None)
@@ -200,7 +196,7 @@ class Cluster:
         A cluster gets a new number only if etcd loses it while all nodes are stopped. So that is believed once no old
         node is left, of a given address that caches one of the same databases.
         """
-        known = self._latest
+        known = self._known.latest
         if not known or known.cluster == holding.cluster:
             return True
         same_store = not set(known.databases).isdisjoint(holding.databases)

@@ -5,7 +5,6 @@ right. Nothing here blocks: whoever waits for an answer polls the sockets, and t
 """
 
 import struct
-import threading
 from collections.abc import Iterable
 from math import inf
 from selectors import SelectorKey
@@ -13,9 +12,11 @@ from time import monotonic
 
 from . import _wire as wire
 from ._calls import Answer, Attempt, Call
-from ._cluster import Cluster
-from ._errors import ClosedError, FreshetError, OverloadedError, RefusedError, UnavailableError
+from ._cluster import Cluster, Known
+from ._errors import FreshetError, OverloadedError, RefusedError, UnavailableError
+from ._interrupts import is_interrupt
 from ._link import Link, Options
+from ._owner import Owner
 
 SWEEP = 0.002
 """While a call waits, somebody takes a turn at least this often, in seconds."""
@@ -36,9 +37,8 @@ _LINK_FAILURES = (OSError, ValueError, LookupError, TypeError, struct.error)
 class Dispatcher:
     """Its methods are called with the lock held."""
 
-    def __init__(self, options: Options) -> None:
-        self.lock = threading.Lock()
-        self.cluster = Cluster(options, self.lock, self._lost)
+    def __init__(self, options: Options, known: Known, owner: Owner) -> None:
+        self.cluster = Cluster(options, known, owner, self._lost)
         self._parked: list[Call] = []
         """Calls that no node has. Each sweep tries them again."""
         self._waiting = 0
@@ -46,9 +46,12 @@ class Dispatcher:
         self._sweep_at = 0.0
 
     def submit(self, calls: list[Call]) -> None:
-        if self._waiting >= _MAX_WAITING:
-            raise OverloadedError(f"{_MAX_WAITING} reads are waiting")
+        is_overloaded = self._waiting >= _MAX_WAITING
         self._waiting += len(calls)
+        if is_overloaded:
+            for call in calls:
+                self._end(call, OverloadedError(f"{_MAX_WAITING} reads are waiting"))
+            return
         if self._budget < _MAX_BUDGET:
             self._budget += len(calls)
         now = monotonic()
@@ -66,7 +69,7 @@ class Dispatcher:
                 continue
             try:
                 link.flush()
-            except BaseException as error:
+            except _LINK_FAILURES as error:
                 self._break(link, error)
                 return self.flush()  # Its calls have moved to other links.
         return left
@@ -78,15 +81,11 @@ class Dispatcher:
             link: Link = key.data
             try:
                 link.receive(self, now)
-            except BaseException as error:
+            except _LINK_FAILURES as error:
                 self._break(link, error)
         if now >= self._sweep_at:
             self._sweep(polled_after, now)
         self.flush()
-
-    def close(self) -> None:
-        self.cluster.close()
-        self._retry_parked(0, 0)
 
     def held(self, link: Link, holding: wire.Holding) -> None:
         self.cluster.adopt(link, holding)
@@ -110,20 +109,17 @@ class Dispatcher:
                 left.overtaken |= left.silent
             self._end(call, Answer(status, token, text, link.tables))
 
-    def _break(self, link: Link, error: BaseException) -> None:
-        """Drops a link whose stream cannot go on. That includes one which a signal handler's exception interrupted."""
-        self.cluster.drop(link, error)
-        if not isinstance(error, _LINK_FAILURES):
+    def _break(self, link: Link, error: Exception) -> None:
+        if is_interrupt(error):
             raise error
+        self.cluster.drop(link, error)
 
     def _lost(self, link: Link) -> None:
         for attempt in link.attempts.values():
             self._move_on(link, attempt)
 
     def _place(self, call: Call, now: float) -> None:
-        if not self.cluster.open:
-            self._end(call, ClosedError("the cache has been closed", call.key))
-        elif not self._send(call, now, even_silent=True):
+        if not self._send(call, now, even_silent=True):
             self._parked.append(call)
 
     def _send(self, call: Call, now: float, *, even_silent: bool = False) -> bool:

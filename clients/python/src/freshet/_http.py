@@ -4,7 +4,9 @@ import re
 from collections.abc import Mapping, MutableMapping
 from typing import Protocol
 
-from ._tokens import Sent, Tokens, is_note, is_strict_part, is_well_formed, parts_of, strict_part, without_key
+from ._join import is_note, joined
+from ._requests import RequestTokens, is_adrift, note_stray
+from ._tokens import Sent, Tokens, is_strict_part, is_well_formed, parts_of, strict_part, without_key
 
 TOKEN = "Freshet-Token"
 REPLACES = "Freshet-Token-Replaces"
@@ -13,7 +15,6 @@ LOCATION = "Freshet-Location"
 # Nginx takes 4 KB of headers in a response, and 8 KB in a request's header.
 _MAX_RESPONSE_BYTES = 3 << 10
 _MAX_REQUEST_BYTES = 7 << 10
-_STRICT_PART_BYTES = 40
 _READS = ("GET", "HEAD")
 _REDIRECTS = (301, 302, 303, 307, 308)
 
@@ -31,7 +32,7 @@ class Incoming:
     """The session of one request to this service."""
 
     def __init__(self, method: str, received: str) -> None:
-        self.tokens = Tokens(received)
+        self.tokens = RequestTokens(received)
         self._method = method
         self._received = received
         self._sent = self.tokens.begin()
@@ -46,9 +47,13 @@ class Incoming:
         parts = parts_of(tokens.text)
         had = set(parts_of(received))
         added = [part for part in parts if part not in had]
-        whole, additions = (",".join(dict.fromkeys(map(without_key, p)) if shared else p) for p in (parts, added))
+        if shared:
+            parts, added = ([without_key(part) for part in each] for each in (parts, added))
+        whole = _text(parts, _MAX_RESPONSE_BYTES)
+        # A proxy may drop the empty hash that marks additions. The strict part then does.
+        additions = _text([*added, strict_part(parts)], _MAX_RESPONSE_BYTES)
         too_long = len(whole) > _MAX_RESPONSE_BYTES
-        next_request_fits = len(received) + min(len(additions), _MAX_RESPONSE_BYTES) < _MAX_REQUEST_BYTES
+        next_request_fits = len(received) + len(additions) < _MAX_REQUEST_BYTES
         # The caller then keeps its own parts, which after a loss it must not.
         only_additions = too_long and next_request_fits and not tokens.told_of_loss
 
@@ -56,9 +61,8 @@ class Incoming:
         personal = only_additions or tokens.told_of_loss or any(map(is_note, added))
         if shared and personal:
             _forbid_storing(response)
-        token = additions if only_additions else whole
         # A cache takes each header of a 304 by itself, so neither may go without the other.
-        response[TOKEN] = _cut(token, _MAX_RESPONSE_BYTES, parts) if too_long else token
+        response[TOKEN] = additions if only_additions else whole
         response[REPLACES] = "" if only_additions else digest(received)
 
 
@@ -74,8 +78,7 @@ class Outgoing:
         self._method = method
         self._sent = tokens.begin()
         self._merged = False
-        text = self._sent.text
-        self._header = _cut(text, _MAX_REQUEST_BYTES, parts_of(text)) if len(text) > _MAX_REQUEST_BYTES else text
+        self._header = _text(parts_of(self._sent.text), _MAX_REQUEST_BYTES)
         self.headers = {TOKEN: self._header}
 
     def merge(self, response: Headers) -> None:
@@ -88,6 +91,8 @@ class Outgoing:
     def __exit__(self, *_: object) -> None:
         if not self._merged and self._method not in _READS:
             self._tokens.add_strict_part()  # The service may have written.
+        if is_adrift(self._tokens):
+            note_stray()
 
 
 def _merge(tokens: Tokens, method: str, header: str, sent: Sent, response: Headers) -> None:
@@ -108,10 +113,9 @@ def _merge(tokens: Tokens, method: str, header: str, sent: Sent, response: Heade
         tokens.add_strict_part()  # A cache has kept the response, and its first user's losses are not this one's.
 
 
-def _cut(token: str, size: int, held: list[str]) -> str:
-    """Returns as much of a token as fits beside the strict part, which stands for all that a session holds."""
-    kept = f"{token},"[: size - _STRICT_PART_BYTES].rpartition(",")[0]
-    return ",".join([*parts_of(kept), strict_part(held)])
+def _text(parts: list[str], size: int) -> str:
+    """No part is dropped to fit, since only the part itself gets its loss reported. A proxy's refusal is loud."""
+    return ",".join(joined(parts, size))
 
 
 def move_location(status: int, origin: str, response: MutableMapping[str, str]) -> None:

@@ -1,5 +1,6 @@
-"""One connection to one node. Only dialing blocks. The dispatcher's lock guards all else."""
+"""One connection to one node. Only dialing blocks. The owner's lock guards all else."""
 
+import os
 import re
 import socket
 import ssl
@@ -7,14 +8,18 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from math import inf
-from typing import Protocol
+from selectors import EVENT_READ, EVENT_WRITE
+from typing import Protocol, TypeVar
 
 from . import _wire as wire
 from ._calls import Attempt, Call
 from ._errors import InvalidError
+from ._owner import Owner, wait_for
 from ._probation import Probation
 from ._rows import Tables, with_types
 from ._skew import Skew
+
+T = TypeVar("T")
 
 _DIAL = 5.0
 _PATIENCE = 0.003
@@ -26,6 +31,7 @@ _MAX_WAIT_MS = 3000
 _MAX_REPLY_BYTES = 512
 _RECEIVE_BYTES = 64 << 10
 _NOT_READY = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
+_WANTED: dict[type, int] = {ssl.SSLWantReadError: EVENT_READ, ssl.SSLWantWriteError: EVENT_WRITE}
 
 
 @dataclass(frozen=True)
@@ -53,25 +59,57 @@ def split_address(addr: str) -> tuple[str, int]:
     return found[1] or found[2], int(found[3])
 
 
-def dial(addr: str, options: Options) -> "Link":
+def dial(addr: str, options: Options, owner: Owner) -> "Link":
     host, port = split_address(addr)
     connection = socket.create_connection((host, port), _DIAL)
+    deadline = time.monotonic() + _DIAL
+
+    def when_ready(use: Callable[..., T], *args: object, event: int = EVENT_READ) -> T:
+        """A blocking call would go on in a forked process, if a greenlet made it."""
+        while True:
+            owner.check()
+            try:
+                return use(*args)
+            except _NOT_READY as error:
+                wanted = _WANTED.get(type(error), event)
+            if not wait_for(connection.fileno(), wanted, deadline - time.monotonic()):
+                raise TimeoutError("timed out")
+
+    def read(size: int) -> bytes:
+        data = b""
+        while len(data) < size and (piece := when_ready(connection.recv, size - len(data))):
+            data += piece
+        return data
+
     try:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
         if options.tls:
-            connection = options.tls.wrap_socket(connection, server_hostname=host)
-        connection.sendall(wire.greeting(options.password))
-        with connection.makefile("rb", buffering=0) as stream:
-            _check_reply(stream.readline(_MAX_REPLY_BYTES).decode(errors="replace").strip())
-            length = int.from_bytes(_read_exactly(connection, 4), "little")
-            frames = wire.Inbox().push(length.to_bytes(4, "little") + _read_exactly(connection, min(length, 1 << 22)))
-        if not frames or frames[0][0] != wire.HOLDING:
-            raise ValueError("its first frame is no holding")
+            connection = options.tls.wrap_socket(connection, server_hostname=host, do_handshake_on_connect=False)
         connection.setblocking(False)
-        return Link(addr, connection, wire.parse_holding(frames[0][1]), options.background)
+        owner.keep(connection)
+        if options.tls:
+            when_ready(connection.do_handshake)  # type: ignore[attr-defined]
+        greeting, reply = bytearray(wire.greeting(options.password)), b""
+        while greeting:
+            when_ready(_send, connection, greeting, event=EVENT_WRITE)
+        while len(reply) < _MAX_REPLY_BYTES and not reply.endswith(b"\n") and (byte := read(1)):
+            reply += byte
+        _check_reply(reply.decode(errors="replace").strip())
+        length = read(4)
+        frames = wire.Inbox().push(length + read(min(int.from_bytes(length, "little"), 1 << 22)))
+        if not frames or frames[0][0] != wire.HOLDING:
+            raise ValueError("it hung up, or its first frame is no holding")
+        return Link(addr, connection, wire.parse_holding(frames[0][1]), options.background, owner)
     except BaseException:
-        connection.close()
+        owner.close(connection)
         raise
+
+
+def _send(connection: socket.socket, outbox: bytearray) -> None:
+    sent = connection.send(outbox)
+    if not sent:  # Gevent's TLS says so in place of raising.
+        raise BlockingIOError
+    del outbox[:sent]
 
 
 def _check_reply(reply: str) -> None:
@@ -85,17 +123,10 @@ def _check_reply(reply: str) -> None:
         raise ConnectionError(f"it replied {reply!r} to the greeting")
 
 
-def _read_exactly(connection: socket.socket, size: int) -> bytes:
-    data = b""
-    while len(data) < size:
-        if not (piece := connection.recv(size - len(data))):
-            raise ConnectionError("it hung up")
-        data += piece
-    return data
-
-
 class Link:
-    def __init__(self, addr: str, connection: socket.socket, holding: wire.Holding, background: bool) -> None:
+    def __init__(
+        self, addr: str, connection: socket.socket, holding: wire.Holding, background: bool, owner: Owner
+    ) -> None:
         self.addr = addr
         self.socket = connection
         self.holding = holding
@@ -117,10 +148,11 @@ class Link:
         self.stalls = 0
         """How many more of the reads that this node held or refused another node has answered."""
 
+        self._owner = owner
         self._background = background
         self._encrypted = isinstance(connection, ssl.SSLSocket)
         self._inbox = wire.Inbox()
-        self._last_id = 0
+        self._last_id = int.from_bytes(os.urandom(4), "little")
         self._owed = 0
         """The node replies to each get and ping at once. This counts those that it has yet to."""
         self._usual = 0.0
@@ -134,12 +166,17 @@ class Link:
     def patience(self) -> float:
         return _PATIENCE + 3 * self._usual
 
+    def new_id(self) -> int:
+        """Only its id ties a reply to a call. So another link, or a forked copy of this one, counts from elsewhere."""
+        self._last_id += 1
+        return (self._last_id + os.getpid() * 0x9E3779B1) & 0xFFFFFFFF
+
     def send(self, call: Call, now: float) -> None:
         batch = call.batch
         # The node gives up a little sooner than we do, so that its reason arrives in time.
         left_ms = (batch.deadline - now) * 1000
         wait_ms = min(int(left_ms - 20), _MAX_WAIT_MS) if left_ms > 160 else max(int(left_ms * 7 / 8), 0)
-        self._last_id = get_id = (self._last_id + 1) & 0x3FFFFFFF
+        get_id = self.new_id()
         self.attempts[get_id] = Attempt(call, now)
         self._owed += 1
         self.outbox += wire.get_frame(
@@ -171,7 +208,8 @@ class Link:
         """Writes as much of the outbox as the socket takes."""
         try:
             while self.outbox:
-                del self.outbox[: self.socket.send(self.outbox)]
+                self._owner.check()
+                _send(self.socket, self.outbox)
         except _NOT_READY:
             pass
         if self.quiet_since == inf and self._owed:
@@ -180,6 +218,7 @@ class Link:
     def receive(self, events: Events, now: float) -> None:
         """Handles what the socket has."""
         while self.open:
+            self._owner.check()
             try:
                 data = self.socket.recv(_RECEIVE_BYTES)
             except _NOT_READY:

@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 from uuid import UUID
 
 from ._errors import InvalidError, RefusedError
+from ._interrupts import is_interrupt
 
 Row = dict[str, Any]
 """A row. A bytea is bytes. Numerics and times are strings, which lose no digit."""
@@ -44,6 +45,8 @@ def parse_row(key: str, text: bytes, tables: Tables) -> Any:
         table = tables.get(key.partition(":")[0]) if tables else None
         return _with_bytes(key, row, table) if table else row
     except (ValueError, RecursionError) as error:
+        if is_interrupt(error):
+            raise
         raise InvalidError(f"Python cannot read the row: {error}", key) from error
 
 

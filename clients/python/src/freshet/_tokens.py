@@ -2,14 +2,18 @@
 
 import re
 import secrets
-import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from contextvars import ContextVar
 from typing import NamedTuple
 
-_MAX_BYTES = 32_000
-"""A node takes 32,768 bytes. This leaves room for a strict part."""
+from ._cell import Cell
+from ._errors import InvalidError
+from ._join import is_note, joined
+
+MAX_BYTES = 32_000
+"""A longer session is joined."""
+_MAX_SENT_BYTES = 32_768
 _GROWTH_BYTES = 1024
 """How far a session may grow beyond what a node last gave it, before one is asked to shorten it."""
 _STRICT_PREFIX = "f1.65535.0.2147483648."
@@ -29,9 +33,10 @@ def is_well_formed(token: str) -> bool:
     return all(_well_formed.fullmatch(part) for part in parts_of(token))
 
 
-def is_note(part: str) -> bool:
-    """Notes are the Go client's records of one user's reads."""
-    return part.startswith("f1.65534.")
+def sendable(token: str) -> str:
+    if len(token) > _MAX_SENT_BYTES:
+        raise InvalidError(f"the session's token has more than {_MAX_SENT_BYTES} bytes, and cannot be joined")
+    return token
 
 
 def is_strict_part(part: str) -> bool:
@@ -57,60 +62,102 @@ def strict_part(held: Iterable[str], unix_ns: int | None = None) -> str:
 
 
 class Sent(NamedTuple):
-    """A session's token as a read took it. Reads are numbered from 1."""
+    """A session's token as a read took it."""
 
     text: str
-    read: int
+    version: int
+    own_version: int = 0
+    """For a watch, the version that its last row made. Its next row replaces those parts too."""
+
+
+class _State(NamedTuple):
+    """Each change makes a new one, with the next version."""
+
+    version: int
+    parts: Mapping[str, int]
+    """For each part, the version in which it last came."""
+    text: str
+    lost: Mapping[str, int]
+    """For each part that was reported lost, the version in which that was."""
+    last_loss: int
+
+    def changed(self, kept: Mapping[str, int], added: Iterable[str]) -> "_State":
+        version = self.version + 1
+        parts = {**kept, **dict.fromkeys(added, version)}
+        text = ",".join(parts)
+        if len(text) > MAX_BYTES:
+            parts = dict.fromkeys(joined(parts, MAX_BYTES // 2), version)
+            text = ",".join(parts)
+        return _State(version, parts, text, self.lost, self.last_loss)
+
+    def answered(self, sent: Sent, parts: Iterable[str]) -> "_State":
+        kept = {part: came for part, came in self.parts.items() if sent.version < came != sent.own_version}
+        return self.changed(kept, self.surviving(sent, parts))
+
+    def surviving(self, sent: Sent, parts: Iterable[str]) -> Iterable[str]:
+        """Leaves out those that have been reported lost since a read began."""
+        if sent.version >= self.last_loss:
+            return parts
+        return [part for part in parts if self.lost.get(part, 0) <= sent.version]
+
+    def with_strict_part(self) -> "_State":
+        others = {part: came for part, came in self.parts.items() if not is_strict_part(part)}
+        return self.changed(others, [strict_part(self.parts.keys() - others.keys())])
+
+
+_EMPTY = _State(0, {}, "", {}, 0)
 
 
 class Tokens:
     """The parts that one user has been given. A read sends them all, and its answer replaces exactly those.
 
     It does not replace a part that came again meanwhile, even with the same text: the node may have lowered a position
-    that was not yet durable, and another read may have seen that position since. Threads may share a Tokens.
+    that was not yet durable, and another read may have seen that position since. Each change is one step, so threads,
+    signal handlers and forked processes may all use a Tokens.
     """
 
     def __init__(self, token: str = "") -> None:
-        self.told_of_loss = False
-        self._lock = threading.RLock()
-        self._first_reads: dict[str, int] = {}
-        """For each part, the first read that carries it."""
-        self._reads = 0
-        self._bytes = 0
+        self._state = Cell(_EMPTY.changed({}, parts_of(token)) if token else _EMPTY)
         self._short_bytes = 0
-        self._lost: set[str] = set()
-        """The parts that were reported lost. Reads before _lost_from were sent with them."""
-        self._lost_from = 0
-        if token:
-            self.add(token)
+        self._claimed_until = 0.0
+        self.is_finished = False
+        """Its block or its request has ended. It still keeps the tokens of later work."""
+
+    def finish(self) -> None:
+        self.is_finished = True
 
     @property
     def text(self) -> str:
-        with self._lock:
-            return ",".join(self._first_reads)
+        return self.begin().text
 
-    def claim_shortening(self) -> bool:
-        """Whether the caller should have the token shortened. Nobody else is told to until it has grown again."""
-        if self._bytes <= self._short_bytes + _GROWTH_BYTES:
+    @property
+    def told_of_loss(self) -> bool:
+        return self._state.value.last_loss > 0
+
+    def claim_shortening(self, seconds: float) -> bool:
+        """Whether the caller should have the token shortened. Nobody else is told to until it has grown again.
+
+        Nor before the caller has had its time, or a crowd of watches would start a thread for each row.
+        """
+        size = len(self._state.value.text)
+        if size <= self._short_bytes + _GROWTH_BYTES or time.monotonic() < self._claimed_until:
             return False
-        self._short_bytes = self._bytes
+        self._short_bytes, self._claimed_until = size, time.monotonic() + seconds
         return True
 
+    def end_shortening(self) -> None:
+        self._claimed_until = 0.0
+
     def add(self, token: str) -> None:
-        with self._lock:
-            self._add(parts_of(token))
+        self._state.update(lambda state: state.changed(state.parts, parts_of(token)))
 
     def add_strict_part(self) -> None:
         """Makes the next reads reflect all that has been committed so far."""
-        with self._lock:
-            earlier = [part for part in self._first_reads if is_strict_part(part)]
-            self._hold(strict_part(earlier))
-            self._drop(earlier)
+        self._state.update(_State.with_strict_part)
 
     def begin(self) -> Sent:
-        with self._lock:
-            self._reads += 1
-            return Sent(",".join(self._first_reads), self._reads)
+        state = self._state.value
+        return Sent(state.text, state.version)
 
     def advance(self, sent: Sent, *answers: str) -> bool:
         """Takes the tokens that a read, or the reads of a multi-get, were answered with.
@@ -120,54 +167,40 @@ class Tokens:
         """
         if not sent.text and not any(answers):
             return True
-        with self._lock:
-            parts = parts_of(",".join(answers))
-            kept = [part for part in parts if part not in self._lost] if sent.read < self._lost_from else parts
-            self._drop([part for part, first in self._first_reads.items() if first <= sent.read])
-            self._add(kept)
-            self._short_bytes = max(map(len, answers))
-            return len(kept) == len(parts)
+        parts = parts_of(",".join(answers))
+        state = self._state.update(lambda state: state.answered(sent, parts))
+        self._short_bytes = max(map(len, answers))
+        return state.surviving(sent, parts) == parts
+
+    def follow(self, sent: Sent, answer: str) -> Sent | None:
+        """Takes a token that may spell lost parts anew, as a watch's or a shortened one may. It returns the next Sent.
+
+        If a loss has been reported since sent was taken, it takes nothing and returns None.
+        """
+        parts = parts_of(answer)
+        state = self._state.update(
+            lambda state: state if state.last_loss > sent.version else state.answered(sent, parts)
+        )
+        if state.last_loss > sent.version:
+            return None
+        self._short_bytes = len(answer)
+        return Sent(answer, sent.version, state.version)
 
     def forget(self, sent: Sent, answer: str) -> None:
-        """Is advance for a read that was told of a lost write. The lost parts stay out of other answers too."""
-        with self._lock:
-            lost = set(parts_of(sent.text)) - set(parts_of(answer))
-            self._lost = self._lost | lost if sent.read < self._lost_from else lost
-            self._lost_from = self._reads + 1
-            self.told_of_loss = True
-            self._drop(lost)
-            self.advance(sent, answer)
+        """Takes the token of a read that was told of a lost write. The lost parts stay out of other answers too."""
+        had, has = set(parts_of(sent.text)), parts_of(answer)
+        lost, new = had.difference(has), [part for part in has if part not in had]
 
-    def shorten(self, sent: Sent, short: str) -> None:
-        with self._lock:
-            if sent.read >= self._lost_from:  # Otherwise it could bring a lost part back, in another spelling.
-                self.advance(sent, short)
+        def change(state: _State) -> _State:
+            kept = {part: came for part, came in state.parts.items() if part not in lost}
+            state = state.changed(kept, state.surviving(sent, new))
+            return state._replace(lost={**state.lost, **dict.fromkeys(lost, state.version)}, last_loss=state.version)
+
+        self._state.update(change)
 
     def give_up(self, sent: Sent) -> None:
         """Puts the strict part in place of a token that the nodes cannot read."""
-        with self._lock:
-            self.advance(sent, "")
-            self.add_strict_part()
-
-    def _add(self, parts: list[str]) -> None:
-        overflows = False
-        for part in parts:
-            if part in self._first_reads or self._bytes + len(part) < _MAX_BYTES:
-                self._hold(part)
-            else:
-                overflows = True
-        if overflows:
-            self.add_strict_part()
-
-    def _hold(self, part: str) -> None:
-        if part not in self._first_reads:
-            self._bytes += len(part) + 1
-        self._first_reads[part] = self._reads + 1
-
-    def _drop(self, parts: Iterable[str]) -> None:
-        for part in parts:
-            if self._first_reads.pop(part, None):
-                self._bytes -= len(part) + 1
+        self._state.update(lambda state: state.answered(sent, []).with_strict_part())
 
 
 current: ContextVar[Tokens | None] = ContextVar("freshet.session", default=None)

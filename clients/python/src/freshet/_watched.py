@@ -3,12 +3,11 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 from math import inf
-from typing import Any
+from typing import Any, NamedTuple
 
 from ._calls import encoded
 from ._errors import FreshetError, NotCurrentError, WriteLostError
 from ._lease_clock import lease_now
-from ._tokens import Sent, Tokens
 from ._watch_wire import NO_DIGEST
 
 _FIRST_ROW = 1.0
@@ -34,6 +33,16 @@ class Update:
         return f"Update({self.error or self._row!r})"
 
 
+class News(NamedTuple):
+    """An update that the session has yet to pass."""
+
+    token: str
+    parse: Callable[[], Any] | None = None
+    error: FreshetError | None = None
+    believed_until: float = inf
+    """Until when the user may go on believing the last update, if this one is withheld."""
+
+
 @dataclass
 class Lease:
     deadline: float
@@ -43,19 +52,18 @@ class Lease:
 class Watched:
     """Its methods are called with the watcher's lock held."""
 
-    def __init__(self, key: str, tokens: Tokens | None) -> None:
+    def __init__(self, key: str, token: str, believed_until: float) -> None:
         self.key = key
         self.key_bytes = encoded(key)
-        self._given = tokens.begin() if tokens else Sent("", 0)
-        """The session's read that began the watch, with the token that the watch last gave the session."""
-        self.token = self._given.text
+        self.token = token
         self.digest = NO_DIGEST
         """With this and the token, another node takes the watch over."""
         self.waiter: Callable[[], object] | None = None
         """Set while the user waits."""
 
-        self._tokens = tokens
-        self._lease = Lease(lease_now() + _FIRST_ROW)
+        self._believed_until = min(believed_until, lease_now() + _FIRST_ROW)
+
+        self._lease = Lease(self._believed_until)
         self._earlier_deadline: float | None = None
         """The deadline that the lease had before it covered this watch, and which so says nothing of it."""
         self._reason = "no node has answered"
@@ -64,12 +72,13 @@ class Watched:
         """It parses anew for each update, since the user may change a row."""
         self._row_is_news = False
         self._told_not_current = False
-        self._loss: tuple[str, str] | None = None
-        """The reason, and the token to go on with."""
+        self._loss: News | None = None
         self._failure: FreshetError | None = None
 
     def cover(self, lease: Lease, token: str, parse: Callable[[], Any] | None = None) -> None:
         """Takes a node's word that the row is current. With no parse, the row is the last one."""
+        if parse and not self._row_is_news:
+            self._believed_until = self._deadline()
         if lease is not self._lease:
             self._earlier_deadline = lease.deadline
         self._lease, self.token, self._reason = lease, token, "its node has not answered in time"
@@ -79,11 +88,13 @@ class Watched:
 
     def uncover(self, reason: str) -> None:
         """The row stays current for as long as the lease already says, which hides a short gap."""
-        deadline = -inf if self._lease.deadline == self._earlier_deadline else self._lease.deadline
-        self._lease, self._reason = Lease(deadline), reason
+        self._lease, self._reason = Lease(self._deadline()), reason
 
     def lose(self, reason: str, token: str) -> None:
-        self._loss, self.token, self._parse, self.digest = (reason, token), token, None, NO_DIGEST
+        if not self._row_is_news and not self._loss:
+            self._believed_until = self._deadline()
+        self._loss = News(token, None, WriteLostError(reason, self.key), self._believed_until)
+        self.token, self._parse, self.digest = token, None, NO_DIGEST
         self.uncover(reason)
         self.wake()
 
@@ -97,29 +108,26 @@ class Watched:
             self.wake()
 
     def wake(self) -> None:
-        waiter, self.waiter = self.waiter, None
-        if waiter:
+        if waiter := self.waiter:
             waiter()
+            self.waiter = None
 
-    def take(self, now: float) -> Update | None:
-        """Returns what the user has yet to hear, if anything."""
+    def take(self, now: float) -> News | None:
+        """Returns what the user has yet to hear, if anything. A loss or a failure is the last."""
         if self._loss:
-            (reason, token), self._loss = self._loss, None
-            if self._tokens:
-                self._tokens.forget(self._given, token)
-            self._given = self._given._replace(text=token)
-            return Update(error=WriteLostError(reason, self.key))
+            return self._loss
         if self._failure:
-            raise self._failure
+            return News(self.token, error=self._failure)
         if now >= self._lease.deadline:
             if self._told_not_current:
                 return None
             self._told_not_current = self._row_is_news = True
-            return Update(error=NotCurrentError(self._reason, self.key))
+            self._believed_until = inf
+            return News(self.token, error=NotCurrentError(self._reason, self.key))
         if not self._parse or not self._row_is_news:
             return None
         self._told_not_current = self._row_is_news = False
-        if self._tokens:
-            self._tokens.advance(self._given, self.token)
-        self._given = self._given._replace(text=self.token)
-        return Update(self._parse())
+        return News(self.token, self._parse, None, self._believed_until)
+
+    def _deadline(self) -> float:
+        return -inf if self._lease.deadline == self._earlier_deadline else self._lease.deadline

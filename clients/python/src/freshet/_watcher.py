@@ -5,21 +5,23 @@ A watch is current only while that node's lease runs, by this process's clock, s
 
 import threading
 from collections import deque
-from contextlib import AbstractContextManager
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from math import inf
+from selectors import SelectorKey
 from time import monotonic
 from typing import NamedTuple
 
 from . import _wire as wire
-from ._errors import ClosedError, InvalidError, OverloadedError, RefusedError
+from ._cluster import Known
+from ._errors import InvalidError, OverloadedError, RefusedError
 from ._lease_clock import lease_now
-from ._link import Link
+from ._link import Link, Options
 from ._rows import parse_row
-from ._waiting import Engine
+from ._waiting import UPKEEP, Engine
 from ._watch_wire import MAX_CALL_BYTES, Event, add_entry, parse_changes, remove_entry
-from ._watched import Lease, Watched
+from ._watched import Lease, News, Watched
 
 _TICK = 0.05
 """A node takes 150 ms off each lease for the lateness of this timer."""
@@ -68,11 +70,10 @@ class _Set:
         self.calls: deque[_Call] = deque()
         """Those that are unanswered."""
         self._entries: deque[bytes] = deque()
-        self._last_id = 0
 
     def add(self, seat: Seat) -> None:
-        self._last_id = (self._last_id + 1) & 0xFFFFFFFF
-        seat.set, seat.id, self.seats[self._last_id] = self, self._last_id, seat
+        seat.set, seat.id = self, self.link.new_id()
+        self.seats[seat.id] = seat
         self._entries.append(add_entry(seat.id, seat.watched.key_bytes, seat.watched.token, seat.watched.digest))
         self.call()
 
@@ -95,72 +96,92 @@ class _Set:
             seat.watched.review(now)
 
 
-class Watcher:
+class Watcher(Engine):
     """One process's watches. They have a thread and connections of their own, so that no read waits behind them."""
 
-    def __init__(self, engine: Engine) -> None:
-        self.engine = engine
-        self.lock = engine.dispatcher.lock
+    def __init__(self, options: Options, known: Known) -> None:
+        super().__init__(options, known)
         self._front_door, self._back_door = threading.Lock(), threading.Lock()
-        self._cluster = engine.dispatcher.cluster
+        """Users take one before the lock, so the watcher's thread waits behind two of them at most.
+
+        Those who believe a row must be told in time, so they do not queue with a crowd that is starting.
+        """
+        self._cluster = self.dispatcher.cluster
+        self._seats: set[Seat] = set()
         self._sets: dict[Link, _Set] = {}
         self._unseated: set[Seat] = set()
         self._uncovered: set[Seat] = set()
         """The watches that have a seat, but that their set's lease does not cover."""
         self._leaving: deque[Seat] = deque()
-        self._began = monotonic()
-        self._running = True
+        self._began = 0.0
+        self._tick_at = self._upkeep_at = 0.0
         self._tell_time = 0.0
 
-    def start(self) -> None:
-        self.engine.start(wait=False)
-        threading.Thread(target=self._run, name="freshet-watches", daemon=True).start()
-
-    def door(self, has_row: bool) -> AbstractContextManager[bool]:
-        """Users take this before the lock, so the watcher's thread waits behind two of them at most.
-
-        Those who believe a row must be told in time, so they do not queue with a crowd that is starting.
-        """
-        return self._front_door if has_row else self._back_door
-
     def enter(self, seat: Seat) -> None:
-        with self.door(has_row=False), self.lock:
-            if not self._running:
-                raise ClosedError("the cache has been closed", seat.watched.key)
-            if self._tell_time + seat.tell_time > _MOST_TELL_TIME:
-                raise OverloadedError("the process has as many watches as it can tell in time", seat.watched.key)
-            self._tell_time += seat.tell_time
-            self._place(seat, monotonic())
-            self.engine.dispatcher.flush()
+        if not self.owner.run(self._enter, seat, door=self._back_door):
+            raise OverloadedError("the process has as many watches as it can tell in time", seat.watched.key)
+
+    def take(self, seat: Seat, wake: Callable[[], object], *, has_row: bool) -> News | None:
+        """Returns the user's next news. With none, wake is called when there may be one."""
+
+        def work() -> News | None:
+            news = seat.watched.take(lease_now())
+            seat.watched.waiter = None if news else wake
+            return news
+
+        news = self.owner.run(work, door=self._front_door if has_row else self._back_door)
+        self.owner.check()  # Otherwise the wake may have come too late for retire.
+        return news
 
     def leave(self, seat: Seat) -> None:
         """Takes no lock, since the collector may end a forgotten loop in a thread that holds it."""
         self._leaving.append(seat)
 
-    def _run(self) -> None:
-        tick_at = 0.0
-        try:
-            while self._cluster.open:
-                polled_after = monotonic()
-                ready = self._cluster.selector.select(max(tick_at - polled_after, 0))
-                with self.lock:
-                    self.engine.dispatcher.turn(ready, polled_after)
-                    if (now := monotonic()) >= tick_at:
-                        self._tick(polled_after, now)
-                        tick_at = now + _TICK
-        finally:  # With this thread gone, nobody would tell a watch that it is not current.
-            self.engine.close()
-            with self.lock:
-                self._running = False
-                for seat in [*self._unseated, *(seat for each in self._sets.values() for seat in each.seats.values())]:
-                    seat.watched.fail(ClosedError("the cache has been closed", seat.watched.key))
+    def retire(self) -> None:
+        """Its thread ends with this, since nobody would then tell a watch that it is not current."""
+        super().retire()
+        for seat in list(self._seats):
+            if waiter := seat.watched.waiter:
+                waiter()
 
-    def _tick(self, polled_after: float, now: float) -> None:
+    def _enter(self, seat: Seat) -> bool:
+        if not self._started:
+            self._began = monotonic()
+            self.start(self._watch)
+        self._see_off()
+        if self._tell_time + seat.tell_time > _MOST_TELL_TIME:
+            return False
+        self._tell_time += seat.tell_time
+        self._seats.add(seat)
+        self._place(seat, monotonic())
+        self.dispatcher.flush()
+        return True
+
+    def _watch(self) -> None:
+        while True:
+            polled_after = monotonic()
+            self.owner.run(self._polled, self.owner.poll(max(self._tick_at - polled_after, 0)), polled_after)
+
+    def _polled(self, ready: list[tuple[SelectorKey, int]], polled_after: float) -> None:
+        self.dispatcher.turn(ready, polled_after)
+        if (now := monotonic()) >= self._upkeep_at:
+            self.upkeep()
+            self._upkeep_at = now + UPKEEP
+        if now >= self._tick_at:
+            self._tick(polled_after, now)
+            self._tick_at = now + _TICK
+
+    def _see_off(self) -> None:
         while self._leaving:
-            seat = self._leaving.popleft()
-            self._tell_time, seat.tell_time = self._tell_time - seat.tell_time, 0.0
+            if (seat := self._leaving.popleft()) not in self._seats:
+                continue
+            self._tell_time -= seat.tell_time
             self._vacate(seat)
             seat.watched.wake()
+            self._seats.remove(seat)
+
+    def _tick(self, polled_after: float, now: float) -> None:
+        self._see_off()
         lease_time = lease_now()
         for link, each in list(self._sets.items()):
             if link.draining:
@@ -176,7 +197,7 @@ class Watcher:
             self._place(seat, now)
         for seat in (*self._unseated, *self._uncovered):
             seat.watched.review(lease_time)
-        self.engine.dispatcher.flush()
+        self.dispatcher.flush()
 
     def _place(self, seat: Seat, now: float) -> None:
         gathering = now < self._began + _COMPANY and (self._cluster.dialing or not self._cluster.links)

@@ -1,0 +1,24 @@
+# Y808: pages that only read waited for replicas
+
+## Found by
+An independent tester (a model).
+
+## How it showed
+With a quorum's replicas down, two `SELECT`s took 11 to 20 s.
+
+## Cause
+They were taken for writes. `freshet.token` waited 10 s, and the next statement waited for it.
+
+## Fix
+- A late query of the wrapper's is cancelled.
+- In a transaction the server says whether anything was written. If not, no token is asked for. A ticket is taken only for logged rows, whose commit waits anyway.
+- Under autocommit, a statement that only may have written gives its token a quarter of the timeout. After a late one, such statements take the strict part for 10 s, with no query.
+- A leading comment, and `to_char`, make no write.
+
+We wanted `statement_timeout` in place of a cancellation. But `freshet.token` records its position only if it begins its query, and a timeout does not end a commit's wait for replicas.
+
+## Cost
+While the replicas are down, such a `SELECT` under autocommit still waits 0.25 s, once in 10 s on each connection. For the ticket's check, see [the costs](../python-ownership.md#cost).
+
+## Test
+`test_what_would_not_wait_for_stalled_replicas_does_not`.

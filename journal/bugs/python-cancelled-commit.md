@@ -1,0 +1,19 @@
+# A cancelled commit could hang
+
+## Found by
+A reviewer (a model), by reading.
+
+## How it showed
+A cancellation that came during the ticket's query was spent on it, and the `COMMIT` then waited for stalled replicas without limit.
+
+## Cause
+The wrapper took it for a failed ticket.
+
+## Fix
+A cancellation that is neither ours nor `statement_timeout`'s rolls the transaction back and is raised, as one early in a `COMMIT` is. So is an interrupt, or a task's cancellation.
+
+## Cost
+None.
+
+## Test
+`test_a_commit_that_is_cancelled_during_its_ticket_ends`.
