@@ -207,3 +207,30 @@ func TestATakeCountsNoRowThatAFailoverWouldLose(t *testing.T) {
 	pgtest.Exec(t, to, "ALTER TABLE early SET LOGGED")
 	shardtest.Must(t, to.Exec(t.Context(), take))
 }
+
+func TestNoChangeOfTheRoutingColumnPutsARowInAReleasedBucket(t *testing.T) {
+	t.Parallel()
+	m := startWithSchema(t, specOf(2), tripsSQL+"; INSERT INTO trips VALUES (2)")
+	release(t, m, "{0}")
+	conn := pgtest.Connect(t, m.DSN)
+	expectState(t, conn, withOldSnapshot+"ALTER TABLE trips ALTER id TYPE int USING id * 4", "FR003")
+	run(t, conn, withOldSnapshot+"ALTER TABLE trips ALTER id TYPE int; COMMIT")
+	expect(t, m, isConfined, "true")
+}
+
+func TestASetUpWithNoSuperuserReadsWhatAnOldSnapshotLacks(t *testing.T) {
+	t.Parallel()
+	m, spec := pgtest.Start(t, pgtest.Options{}).Primary(), specOf(2)
+	const asAdmin = "SET SESSION AUTHORIZATION admin;"
+	pgtest.Exec(t, m, "CREATE ROLE admin; ALTER DATABASE postgres OWNER TO admin;"+withNewcomers+"; RESET ROLE; GRANT job TO admin")
+	pgtest.Exec(t, m, asAdmin+setup.SQL(spec, 0, pgshard.TierRole))
+	release(t, m, "{0}")
+	conn := pgtest.Connect(t, m.DSN)
+	run(t, conn, asAdmin)
+	run(t, conn, withOldSnapshot)
+	pgtest.Exec(t, m, "INSERT INTO late VALUES (104)")
+	expectState(t, conn, attachLate+"; SELECT freshet.publish()", "FR003")
+	pgtest.Exec(t, m, "UPDATE late SET id = 106")
+	run(t, conn, withOldSnapshot+attachLate+"; SELECT freshet.publish(); COMMIT")
+	expect(t, m, isConfined, "true")
+}
