@@ -92,12 +92,13 @@ func (p *lentPrimary) describe(ctx context.Context, ask Primary, into *run) erro
 
 // showsAllSeen reports whether this primary, or the nodes on its behalf, have said that it shows what Freshet and the replicas showed the session.
 func (p *lentPrimary) showsAllSeen() bool {
+	answered, ever := p.replicaAnswered()
+	all := !ever || p.known.lookout.shows(answered)
 	if p.reads != nil && p.reads.shown.Err() != nil {
 		if this, _ := p.proved(p.known.log); this {
-			return true
+			return all
 		}
 	}
-	all := true
 	for _, part := range p.own { // Each part's first sighting must precede the next look.
 		if part.Seen() && !p.before.disowns(part) && !p.known.lookout.shows(p.primaries.logged(part)) {
 			all = false

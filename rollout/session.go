@@ -111,17 +111,26 @@ func (s *session) mayMove(ctx context.Context, key string) error {
 	return doubt
 }
 
-// awaitPrimary fails unless a key's primary shows all that replicas have shown the session. They show a commit while it still waits for another replica.
-func (s *session) awaitPrimary(ctx context.Context, key string) error {
+// replicaAnswered returns a time, by this process's clock, after the last answer that Get or List had from a replica.
+func (s *session) replicaAnswered() (by time.Time, ever bool) {
 	last := s.notes[token.FromReplica]
 	if last.IsZero() {
+		return by, false
+	}
+	return s.primaries.sightings.first(fmt.Append(s.tokens.Salt(), last.UnixMilli())), true
+}
+
+// awaitPrimary fails unless a key's primary shows all that replicas have shown the session. They show a commit while it still waits for another replica.
+func (s *session) awaitPrimary(ctx context.Context, key string) error {
+	answered, ever := s.replicaAnswered()
+	if !ever {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*shortWait)
 	defer cancel()
 	var err error
 	if p, cached := s.primaries.owner(ctx, key); p != nil {
-		err = p.await(ctx, s.primaries.sightings.first(fmt.Append(s.tokens.Salt(), last.UnixMilli())))
+		err = p.await(ctx, answered)
 	} else if cached {
 		err = errNoOwner
 	}

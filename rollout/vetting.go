@@ -51,6 +51,7 @@ func (r *Rollout) newVetting(ctx, beside context.Context, shard *lender, key str
 		r.insides.Noting.Note(s.tokens) // This does nothing unless the session also reads by Get or List.
 	}
 	s.held = s.tokens.Begin()
+	s.notes, _ = s.tokens.Notes(r.primaries.shards[0].runs.last().badge, r.share.lag)
 	v := &vetting{session: s, shard: shard, key: key, began: time.Now()}
 	v.parts, _ = token.Parse(nil, []byte(s.held.Text)) // A session's own token is well formed.
 	v.own = slices.DeleteFunc(slices.Clone(v.parts), func(part token.Part) bool { return int(part.Shard) != shard.primary.shard || part.Open() })

@@ -363,8 +363,21 @@ func TestALentPrimaryWaitsUntilItShowsWhatAReplicaDid(t *testing.T) {
 	pgxBorrower(t, gone, balancerOf(t, s.Primary()), balancerOf(t, other)).onReplica(&held, 2)
 	onPrimary.refuses(held, "a commit is stalled")
 	onPrimary.gets(new(string), "1", "1") // A session that only the primary has answered is not held up.
+	var byGet *freshet.Session
+	apps := map[bool]application{true: plainApplicationOn(t, s.Primary()), false: plainApplicationOn(t, other)}
+	reads, err := rollout.New(gone, rollout.Options{Primaries: []rollout.Primary{rollout.On(apps[true].QueryRow)}})
+	check(t, err)
+	eventually(t, func() error {
+		byGet = gone.NewSession()
+		trip, err := rollout.Get(freshet.WithSession(t.Context(), byGet), reads, "trips:1:1", func(ctx context.Context) (*busyTrip, error) {
+			return apps[rollout.NeedsPrimary(ctx)].row(busyRow)(ctx)
+		})
+		return errors.Join(err, complain(err != nil || trip.Rev == 2, "Get gave %v", trip))
+	})
+	onPrimary.refuses(byGet.Token(), "a commit is stalled")
 	signalAll(receiver, syscall.SIGCONT)
 	onPrimary.gets(&held, "2")
+	onPrimary.gets(new(byGet.Token()), "2")
 }
 
 func TestFreshetFollowsALentQueryThatShowedAnUnacknowledgedCommit(t *testing.T) {
