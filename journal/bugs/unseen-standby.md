@@ -27,4 +27,4 @@ One statement, up to twice a second while the WAL moves or a standby is behind, 
 
 ## Test
 `TestHistoriesOfALonePrimary` with the flaw `unseen-standby`, `TestAStandbyCountsUntilItReturnsOrIsLongGone` and `TestAProbeFollowsAnAsynchronousStandbyAndThenItsSlot`.
-`TestAFailoverToAStandbyThatThePrimaryNeverShowedIsReported` is expected to fail.
+`TestAWriteStaysInTheTokenUntilALonePrimarysStandbysHaveIt` has real servers. `TestAFailoverToAStandbyThatThePrimaryNeverShowedIsReported` is expected to fail.

@@ -63,10 +63,12 @@ func (s *settling) observe(sent, now clock.Instant, primary *origin.Sample) {
 	for len(s.young) > 0 && sent.Sub(s.young[0].at) > protocol.Bound {
 		s.through, s.young = s.young[0].shown, slices.Delete(s.young, 0, 1)
 	}
+	s.standbys.observe(now, primary.Standbys)
+	shown := primary.Held
 	if !flaw.On(flaw.UnseenStandby) {
-		s.standbys.observe(now, primary.Standbys)
+		shown = min(shown, s.standbys.hold(), cmp.Or(primary.IdleSlot, wal.Never))
 	}
-	if shown := min(primary.Held, s.standbys.hold(), cmp.Or(primary.IdleSlot, wal.Never)); s.asked && primary.NoDDL && shown > s.last() {
+	if s.asked && primary.NoDDL && shown > s.last() {
 		s.young = append(s.young, look{now, shown})
 	}
 }
