@@ -10,7 +10,7 @@ With a quorum's replicas down, two `SELECT`s took 11 to 20 s.
 They were taken for writes. `freshet.token` waited 10 s, and the next statement waited for it.
 
 ## Fix
-- A late query of the wrapper's is cancelled.
+- A late query of the wrapper's is cancelled, and again each second that it runs on.
 - In a transaction the server says whether anything was written. If not, no token is asked for. A ticket is taken only for logged rows, whose commit waits anyway.
 - Under autocommit, a statement that only may have written gives its token a quarter of the timeout. After a late one, such statements take the strict part for 10 s, with no query.
 - A leading comment, and `to_char`, make no write.

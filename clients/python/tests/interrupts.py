@@ -1,5 +1,6 @@
 """Stands in for a signal handler that runs at a chosen line of the package, so that each line can be tried."""
 
+import gc
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -27,11 +28,13 @@ class Lines:
     @contextmanager
     def next(self) -> Iterator[None]:
         self.fired = False
+        gc.disable()  # An exception in a finalizer reaches nobody.
         sys.settrace(self._trace)
         try:
             yield
         finally:
             sys.settrace(None)
+            gc.enable()
 
     def _trace(self, frame: FrameType, event: str, _: object) -> Any:
         place = frame.f_code.co_filename, frame.f_lineno

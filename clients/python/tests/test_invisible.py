@@ -17,7 +17,7 @@ import wrapt
 from sqlalchemy.ext.asyncio import create_async_engine
 
 import freshet
-from interrupts import Lines
+from interrupts import Lines, time_is_up
 from sandbox import PATIENCE, PUT, ROOT, Db, Sandbox, eventually, kinds, other_database, run_green, status_of
 
 STATEMENTS = """BEGIN|BEGIN ISOLATION LEVEL SERIALIZABLE|BEGIN READ ONLY|COMMIT|END|ROLLBACK|COMMIT AND CHAIN
@@ -258,3 +258,17 @@ def test_each_call_of_a_decorated_function_has_its_own_session(cache: freshet.Ca
         return token
 
     assert [job(), job()] == ["", ""]
+
+
+def test_a_commit_that_is_interrupted_twice_is_not_then_called_done(
+    box: Sandbox, cache: freshet.Cache, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    db = cache.wrap(box.db(autocommit=False))
+    with cache.session():
+        db.execute(PUT, [3008, "never"])
+        with monkeypatch.context() as patch:
+            patch.setattr("freshet._own_queries.OwnQueries._drive", lambda *_: time_is_up())
+            with pytest.raises(TimeoutError):
+                db.commit()
+        with pytest.raises(psycopg.OperationalError):
+            db.commit()

@@ -88,14 +88,18 @@ class Commits:
         self._token_query = _TOKEN
         self._commits_with_no_ticket = 0
         self._late_at = -inf
+        self._is_asking = False
+        """A query of ours may have spoiled the application's open transaction."""
 
     @property
     def is_concerned(self) -> bool:
         """Whether an operation must go through around."""
-        has_work = self._writers or self._readers or self._has_stray or self._own.unfinished
+        has_work = self._writers or self._readers or self._has_stray or self._own.unfinished or self._is_asking
         return bool(has_work or current.get() or is_adrift(None))
 
     async def around(self, gen: PQGen[object], run: Run) -> object:
+        if self._is_asking:  # A second exception has stopped the undoing.
+            self._give_up()
         if self._own.unfinished and not self._shields(gen):
             await self._own.finish()
         if self._shields(gen):
@@ -165,30 +169,42 @@ class Commits:
 
     async def _ask_in_block(self, query: bytes, run: Run) -> str | None:
         """Raises only what the COMMIT itself could have met: a broken connection, a cancellation or an interrupt."""
-        began = monotonic()
         try:
-            try:
-                return await self._own.ask(query, self._terms.timeout)
-            except Exception as error:
-                if is_interrupt(error) or self._own.is_broken:
-                    raise
-                took = monotonic() - began
-                await self._own.finish()
-                try:
-                    statement_timeout = float(await self._own.ask(_RETREAT, inf) or 0)
-                except psycopg.errors.InvalidSavepointSpecification:
-                    raise error from None
-                if isinstance(error, psycopg.errors.QueryCanceled) and not 0 < statement_timeout <= took:
-                    raise  # It was meant for the COMMIT, which might otherwise wait for replicas without limit.
-                return None
+            self._is_asking = True
+            answer = await self._ask_or_retreat(query)
+            self._is_asking = False
+            return answer
         except BaseException as error:
             if not isinstance(error, GeneratorExit) and await self._undo():
+                self._is_asking = False
                 await run()
-            elif not self._own.is_broken:  # Left open, the transaction would swallow the application's next writes.
-                self._pgconn.finish()
-            self._own.unfinished = False
+            else:
+                self._give_up()
             self._forget()
             raise
+
+    async def _ask_or_retreat(self, query: bytes) -> str | None:
+        began = monotonic()
+        try:  # Only a ticket can wait for a lock.
+            return await self._own.ask(query, self._terms.timeout if query == _TICKET else inf)
+        except Exception as error:
+            if is_interrupt(error) or self._own.is_broken:
+                raise
+            took = monotonic() - began
+            await self._own.finish()
+            try:
+                statement_timeout = float(await self._own.ask(_RETREAT, inf) or 0)
+            except psycopg.errors.InvalidSavepointSpecification:
+                raise psycopg.errors.QueryCanceled("the commit was cancelled, and has been rolled back") from error
+            if isinstance(error, psycopg.errors.QueryCanceled) and not 0 < statement_timeout <= took:
+                raise  # It was meant for the COMMIT, which might otherwise wait for replicas without limit.
+            return None
+
+    def _give_up(self) -> None:
+        """Left open, the transaction could swallow the application's next writes, or roll back without saying so."""
+        if not self._own.is_broken:
+            self._pgconn.finish()
+        self._own.unfinished = self._is_asking = False
 
     async def _undo(self) -> bool:
         try:

@@ -51,7 +51,6 @@ class OwnQueries:
         self.notices = self._pgconn.notice_handler = Notices(self._pgconn.notice_handler)
         self.unfinished = False
         """A query has not ended: it was interrupted, the server is silent, or the connection broke during it."""
-        self._is_cancelled = False
 
     @property
     def is_broken(self) -> bool:
@@ -61,7 +60,7 @@ class OwnQueries:
         """Returns the one value of a query's last statement. To cancel a late one may take as long again."""
         # In a block the query stands where the COMMIT would, so a broken connection must give psycopg's own error.
         in_block = self._pgconn.transaction_status != TransactionStatus.IDLE
-        self.unfinished, self.notices.are_ours, self._is_cancelled = True, True, False
+        self.unfinished = self.notices.are_ours = True
         self._pgconn.send_query(query)
         results = await self._drive((generators.execute if in_block else _results)(self._pgconn), timeout)
         if results is None:
@@ -81,12 +80,13 @@ class OwnQueries:
         """
         deadline = monotonic() + timeout
         try:
-            if not self._is_cancelled and self._pgconn.transaction_status == TransactionStatus.ACTIVE:
-                self._is_cancelled = await self._cancel(timeout)
-                if not self._is_cancelled:
+            while True:  # A backend that has yet to read the query ignores a cancellation.
+                if self._pgconn.transaction_status == TransactionStatus.ACTIVE and not await self._cancel(timeout):
                     return
-            if await self._drive(_results(self._pgconn), deadline - monotonic()) is None:
-                return
+                if await self._drive(_results(self._pgconn), min(deadline - monotonic(), _NAP)) is not None:
+                    break
+                if monotonic() >= deadline:
+                    return
         except psycopg.Error as error:  # The application's next operation will find the connection broken.
             if is_interrupt(error):
                 raise
