@@ -1058,6 +1058,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 
 ### Tests and rigs
 
+- [python-slow-node-test](python-slow-node-test.md): A test of probation counted on its other node being prompt
 - [A12](A12.md): An interrupted bench left a node running
 - [AU1](AU1.md): The trial `split-multi-gets` could not run its faults
 - [bench-any-failover](bench-any-failover.md): The bench excused a `LOST` after any shard's failover

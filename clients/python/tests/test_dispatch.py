@@ -17,6 +17,7 @@ import pytest
 
 import freshet
 from freshet import _wire as wire
+from freshet._link import Link
 from sandbox import PATIENCE, eventually
 
 Reply = int | Literal["hold", "freeze", "garble"]
@@ -167,7 +168,12 @@ def test_a_silent_node_is_left_before_its_connection_is(pair: Pair, get: Get, mo
     assert get() == {"from": "far"}
 
 
-def test_a_slow_node_gets_only_pings_until_it_is_prompt_again(pair: Pair, get: Get) -> None:
+def test_a_slow_node_gets_only_pings_until_it_is_prompt_again(
+    pair: Pair, get: Get, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # A crowded machine makes the far node late too, and the near one is then rightly asked.
+    judge = Link.judge
+    monkeypatch.setattr(Link, "judge", lambda link, at: judge(link, at) if link.addr == pair.near.addr else None)
     pair.near.delay, pair.near.packets = 0.25, []
     eventually("it has been late often", lambda: get() and pair.near.delays >= 10)
     assert len(pair.near.packets) < 5
