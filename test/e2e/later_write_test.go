@@ -61,6 +61,36 @@ func TestANoteOfARestoreIsEnoughToEndEarlierTokens(t *testing.T) {
 	c.knowsTheLogOf(c.tokenOf(s.Primary(), 2, 1), "trips:2", tripRow(2, 1))
 }
 
+// One connection takes all the tickets.
+func TestATicketDuringOrAfterARestoreDoesNotHideAnEarlierOnesLoss(t *testing.T) {
+	variants(t, map[string]bool{"with a node": true, "with no node": false}, func(t *testing.T, watched bool) {
+		c := prepare(t, solo)
+		s := c.shards[0]
+		writer, operator := pgtest.Connect(t, s.Primary().DSN), pgtest.Connect(t, s.Primary().DSN).PgConn()
+		write := func(id, rev int) (text string) {
+			check(t, writer.QueryRow(t.Context(), "UPDATE trips SET rev = $2 WHERE id = $1 RETURNING freshet.ticket()", id, rev).Scan(&text))
+			return text
+		}
+		if watched {
+			c.start(1)
+		}
+		for rev := 1; rev <= 2; rev++ {
+			loser := write(1, rev)
+			check(t, operator.Exec(t.Context(), "BEGIN; SELECT freshet.note_restore(); UPDATE trips SET rev = 0 WHERE id = 1").Close())
+			during := write(2, rev)
+			check(t, operator.Exec(t.Context(), "COMMIT").Close())
+			after := write(3, rev)
+			if len(c.nodes) == 0 {
+				c.start(1)
+			}
+			c.reads(c.resume(after).Get, "trips:3", tripRow(3, rev))
+			// A client keeps only the later of two acknowledged tickets that name one database.
+			c.isToldOnce(during, "trips:1", tripRow(1, 0))
+			c.isToldOnce(loser+","+after, "trips:1", tripRow(1, 0))
+		}
+	})
+}
+
 func TestATokenFromAfterARestoreOutlastsAnUpgrade(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, solo)

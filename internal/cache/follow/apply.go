@@ -49,6 +49,7 @@ func (s *Shard) adoptFacts(now clock.Instant, report *protocol.Report) bool {
 	s.noteContents(report.Facts)
 	s.next.Lineage.RestoreTable(report.Facts.Ownership.TableRestored)
 	s.next.Lineage.NoteMark(report.Facts.Ownership.RestoreMark)
+	s.next.RenewsMark = report.Facts.Ownership.RenewsMark
 	s.setFacts(*report.Facts)
 	if before != nil && before.Heritage != s.Facts.Ownership.Heritage {
 		// Its records were written anew, as from a dump. That is another run, though of the same server.

@@ -21,7 +21,7 @@ var weighed = map[reflect.Type]weighing{
 	reflect.TypeFor[View](): {
 		"Shard Log NewRunAt FactsAt Cutoff Tables Ceilings Filters Applied Settled ByPrimary Bypass Disputed Catalog RowsAt",
 		"Booted BootedAt LapsedAt Certain Scouted"},
-	reflect.TypeFor[lineage.Log](): {"Badge History Lineage Tickets Horizon Solo", "Birthplace Quorum"},
+	reflect.TypeFor[lineage.Log](): {"Badge History Lineage Tickets Horizon Solo", "Birthplace Quorum RenewsMark"},
 	reflect.TypeFor[Layout](): {
 		"Slots Shards Facts Routes references contacts seizures carriage BypassTables confinement definitions",
 		"Generation Tables otherKeys overlapping Contested Owners Doubted badges aliens removed recorded RecordedSince awaited"},

@@ -100,6 +100,20 @@ func (g *Lineage) MadeIn(system wal.SystemID, part *token.Part) bool {
 	return part.Database == named || slices.ContainsFunc(g.marks, func(mark origin.RestoreMark) bool { return part.Database == named.After(mark) })
 }
 
+// lacksMark reports whether a writer's part is from after a table's restore began, and lacks the mark that the node knows. It may have replaced a lost one:
+//
+//  1. A session writes to trips. A transaction notes a restore at 100, and puts back an earlier trips.
+//  2. The session writes to another table at 200. Its token has the old mark, and so takes the first one's place.
+//  3. The restore commits.
+func (v *Log) lacksMark(part *token.Part) bool {
+	g := &v.Lineage
+	if !v.RenewsMark || g.tableRestored == 0 || part.Position.LSN < g.tableRestored || !part.Exact || part.Database == 0 || v.Disowns(part) {
+		return false
+	}
+	marked := part.Database == token.DatabaseOf(v.History.System).After(g.Mark()) || part.Database == token.Unnamed.After(g.Mark())
+	return !marked && (part.Incarnation == g.Current || g.MadeIn(v.History.System, part))
+}
+
 // namesDatabase is Part.NamesDatabase, and also knows the parts that name only a restore.
 func (g *Lineage) namesDatabase(part *token.Part) bool {
 	onlyARestore := func(mark origin.RestoreMark) bool { return mark != 0 && part.Database == token.Unnamed.After(mark) }

@@ -37,6 +37,9 @@ func (v *Log) Judge(brought *token.Part, arrived clock.Instant) (Fate, wal.LSN) 
 	if end, onHistory := v.History.End(part.Position.Timeline); flaw.On(flaw.Incarnation) && onHistory && part.Position.LSN <= end {
 		return Familiar, end
 	}
+	if v.lacksMark(part) {
+		return LostIf(v.Confirmed(arrived) && v.Horizon >= arrived), 0 // Only a proof shows that the part's mark is not the newer.
+	}
 	if part.IsTicket() && part.Incarnation != g.Current && !mayPrecedeRollback {
 		return v.judgeEnded(part, arrived), 0
 	}

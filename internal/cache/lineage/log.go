@@ -24,4 +24,6 @@ type Log struct {
 	Solo bool
 	// Quorum says that the store is declared never to lose an acknowledged write.
 	Quorum bool
+	// RenewsMark is the shard's origin.Ownership.RenewsMark.
+	RenewsMark bool `json:"-"`
 }

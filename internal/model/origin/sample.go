@@ -258,6 +258,8 @@ type Ownership struct {
 	// TableRestored is where a cached table was last made anew, as from a dump, or zero. What was written before may be gone.
 	TableRestored wal.LSN
 	RestoreMark   RestoreMark `codec:"ignorable"`
+	// RenewsMark says that every token has the new mark once a restore's note has committed. Before set-up format 7, tickets may not.
+	RenewsMark bool `codec:"ignorable"`
 	// KeepsReceipts is false under set-up format 5, which has no Handovers.
 	KeepsReceipts bool       `codec:"ignorable"`
 	Handovers     []Handover `codec:"ignorable"`

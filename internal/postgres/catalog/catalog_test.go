@@ -359,7 +359,7 @@ func TestOwnershipListsWhatAShardHasOrOnceHad(t *testing.T) {
 	want := &origin.Ownership{Epoch: 8, Claims: []origin.Claim{
 		{Bucket: 0, Epoch: 1, Owned: true}, {Bucket: 2, Epoch: 2, Rows: 1}, {Bucket: 3, Epoch: 8, Owned: true, Seized: true, LastSeized: 8},
 	}, Confirmed: origin.Confirmation{Booted: pgtest.Value[origin.ServerTime](t, primary, "SELECT "+sqltext.Booted), Epoch: 1}}
-	want.Native, want.KeepsReceipts = true, true
+	want.Native, want.KeepsReceipts, want.RenewsMark = true, true, true
 	want.Handovers = []origin.Handover{{Buckets: keyspace.Buckets{2}, Epoch: 2, Receipt: pgtest.Value[origin.Receipt](t, primary, "SELECT ~freshet.release('{2}') & 0x3FFFFFFFFFF")}}
 	want.Badge = pgtest.Value[keyspace.Badge](t, primary, "SELECT badge FROM freshet.badge")
 	want.Heritage = pgtest.Value[origin.Heritage](t, primary, "SELECT tableoid::bigint << 32 | xmin::text::bigint FROM freshet.badge")

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	claimsSQL = `SELECT s.id, s.epoch, o.bucket, o.epoch, o.owned, pg_catalog.to_regproc('freshet.restore_mark') IS NOT NULL, s.format >= 6
+	claimsSQL = `SELECT s.id, s.epoch, o.bucket, o.epoch, o.owned, pg_catalog.to_regproc('freshet.restore_mark') IS NOT NULL, s.format >= 6, s.format >= 7
 		FROM freshet.shard s LEFT JOIN freshet.ownership o ON true ORDER BY o.bucket`
 	// A row that another transaction wrote was restored from a dump, or replicated. One that is older
 	// than the database's own entry came with a template, or with a database that has since taken this name.
@@ -108,7 +108,7 @@ func (r *ownershipReader) takeClaims(rows [][]string) {
 	if marksRestores := rows[0][5] == "t"; marksRestores {
 		r.ask("SELECT freshet.restore_mark()", func(rows [][]string) { r.RestoreMark = origin.RestoreMark(r.number(rows[0][0], 32)) })
 	}
-	r.KeepsReceipts = rows[0][6] == "t"
+	r.KeepsReceipts, r.RenewsMark = rows[0][6] == "t", rows[0][7] == "t"
 	if r.KeepsReceipts {
 		r.ask(fmt.Sprintf(handoversSQL, r.Epoch), r.takeHandovers)
 	}

@@ -30,7 +30,7 @@ const ExecuteAltering = "EXECUTE freshet_altering"
 const DeallocateSign = "DEALLOCATE freshet_sign; DEALLOCATE freshet_sign_rows; DEALLOCATE freshet_sign_published; DEALLOCATE freshet_altering; DEALLOCATE freshet_unsettled"
 
 const (
-	// A vacuum has such a lock, but no transaction id. A change of a schema, a publication or an event trigger has no
+	// A vacuum has such a lock, but no transaction id. A change of a schema, a publication, an event trigger or the last restore has no
 	// lock to go by, but leaves its id on their rows.
 	alteringSQL = `PREPARE freshet_altering AS WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
 SELECT EXISTS (SELECT FROM locks WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database())
@@ -39,6 +39,7 @@ SELECT EXISTS (SELECT FROM locks WHERE database = (SELECT oid FROM pg_database W
     AND virtualtransaction IN (SELECT virtualtransaction FROM locks WHERE locktype = 'transactionid'))
   OR EXISTS (SELECT FROM (SELECT xmax FROM pg_namespace WHERE oid = ANY ('%s')
       UNION ALL SELECT xmax FROM pg_publication WHERE pubname IN ('freshet', 'freshet_partitions')
+      UNION ALL SELECT xmax FROM pg_proc WHERE proname = 'last_restore'
       UNION ALL SELECT xmax FROM pg_event_trigger WHERE evtname = 'freshet') rows
     WHERE xmax <> '0' AND age(xmax) <= age(pg_snapshot_xmin(pg_current_snapshot())::xid))`
 
@@ -46,6 +47,7 @@ SELECT EXISTS (SELECT FROM locks WHERE database = (SELECT oid FROM pg_database W
 	// The common part has no subquery, function, aggregate or array, each of which is looked up and set up anew at each execution.
 	signSQL = `PREPARE freshet_sign_published AS SELECT xmin, xmax FROM pg_publication_rel WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'freshet');
 PREPARE freshet_sign_rows AS SELECT xmin, xmin FROM freshet.shard UNION ALL SELECT xmin, xmin FROM pg_db_role_setting
+  UNION ALL SELECT xmin, xmin FROM pg_proc WHERE proname = 'last_restore'
   UNION ALL SELECT xmin, xmax FROM pg_publication WHERE pubname = 'freshet';
 PREPARE freshet_sign AS SELECT 'now'::timestamptz%s
 FROM (SELECT WHERE true OR ARRAY['freshet.ownership'::regclass, %s] IS NULL) named`

@@ -37,7 +37,7 @@ func TestNoValueOfASequenceStopsTheShard(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{})
 	names := pgtest.Value[[]string](t, shard.Primary(), `SELECT array_agg(relname::text) FROM pg_class
-		WHERE relnamespace = 'freshet'::regnamespace AND relkind = 'S' AND relname !~ '^note_([03-9]|1[0-9])_'`)
+		WHERE relnamespace = 'freshet'::regnamespace AND relkind = 'S' AND relname !~ '^note_([03-9]|1[0-9])_|^lane_[1-9]'`)
 	for _, name := range names {
 		for _, value := range []string{"coalesce(pg_sequence_last_value(s), 0) + 1000", "9223372036854775807", "1, false"} {
 			garble := fmt.Sprintf("SELECT setval(s, %s) FROM to_regclass('freshet.%s') s", value, name)
@@ -57,6 +57,7 @@ func TestNotesThatWereAlteredVouchForNoEarlierToken(t *testing.T) {
 		"SELECT setval(oid, 1, false)" + every,
 		"SELECT setval('freshet.notes_made', 1, false)",
 		"SELECT setval('freshet.note_1_reach', (pg_current_wal_insert_lsn() - '0/0')::bigint + 100000)",
+		"SELECT setval('freshet.lane_3', (pg_current_wal_insert_lsn() - '0/0')::bigint + 100000)",
 	} {
 		shard := shardtest.StartWithTrips(t, pgtest.Options{})
 		before := expectServable(t, shard, "the set-up")

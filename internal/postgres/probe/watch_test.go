@@ -31,6 +31,9 @@ func testEachChange(t *testing.T, more int) {
 	probers := []testProber{open(t, shard, shard.Members[0]), open(t, shard, shard.Members[1])}
 	for _, change := range []string{
 		"SELECT",
+		"SELECT freshet.note_restore()",
+		// This is all that set-up format 6 has of that call for a probe to see.
+		"CREATE OR REPLACE FUNCTION freshet.last_restore() RETURNS bigint LANGUAGE sql STABLE RETURN 1",
 		"ALTER TABLE trips ADD extra int DEFAULT 1",
 		"ALTER TABLE trips RENAME extra TO more; ALTER TABLE trips RENAME more TO extra",
 		"ALTER TABLE trips ALTER status SET DEFAULT 'new'",
@@ -87,7 +90,8 @@ func TestAProbeThatLooksFindsDDLThatHasYetToShow(t *testing.T) {
 		"ALTER TABLE high ADD extra int":                                         false,
 		"SAVEPOINT s; ALTER TABLE trips ADD extra int; RELEASE s":                true,
 		"ALTER TABLE trips ATTACH PARTITION high FOR VALUES FROM (100) TO (200)": true,
-		"DROP TABLE low": true,
+		"DROP TABLE low":                                     true,
+		"SELECT freshet.note_restore()":                      true,
 		"ALTER TYPE mood RENAME VALUE 'good' TO 'fine'":      true,
 		"ALTER TYPE note RENAME ATTRIBUTE mood TO temper":    true,
 		"ALTER SCHEMA public RENAME TO away":                 true,

@@ -59,6 +59,7 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM setval(freshet.note_field(1, field), (field IN ('booted', 'began'))::integer) FROM unnest('{booted, began, marks, link, label, reach, ticketer}'::text[]) field;
   PERFORM setval(freshet.note_field(2, 'reach'), 0), setval(freshet.note_field(2, 'ticketer'), 0), setval('freshet.ticketed', 1);
+  PERFORM setval(lane, 0) FROM unnest(freshet.lanes()) lane;
   PERFORM setval('freshet.notes_made', 1);
   PERFORM setval('freshet.untouched', 424242);
   RAISE LOG 'freshet: its sequences had been altered, so earlier tokens get LOST';

@@ -23,7 +23,7 @@ $$;
 -- A whole database's restore runs none of Freshet's code, but makes the badge's table anew.
 CREATE OR REPLACE FUNCTION freshet.restore_mark() RETURNS integer
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-  SELECT CASE WHEN freshet.last_restore() = 0 AND freshet.restore_number() = 0 THEN 0
+  SELECT CASE WHEN freshet.last_restore() = 0 AND freshet.drawn_number() = 0 THEN 0
     ELSE 1 + (hashint8extended(freshet.last_restore(), 'freshet.badge'::regclass::oid::bigint) & 0x7FFFFFFF) % 79998 END
 $$;
 
@@ -35,9 +35,7 @@ DECLARE
 BEGIN
   EXECUTE format('COMMENT ON SEQUENCE freshet.noted IS %L', format('In database %s a table was restored at %s', freshet.run_marks() >> 21, restored));
   EXECUTE format('CREATE OR REPLACE FUNCTION freshet.last_restore() RETURNS bigint LANGUAGE sql STABLE RETURN %s', restored);
-  IF to_regproc('freshet.token_head') IS NOT NULL THEN -- A first set-up has yet to make it.
-    ALTER FUNCTION freshet.token_head IMMUTABLE; -- This changes nothing, but renews the plans that hold its value.
-  END IF;
+  PERFORM freshet.discard_plans();
   -- The dump may also lack writes that a move brought, so those buckets now count as seized.
   PERFORM freshet.mark_seized(ARRAY(SELECT bucket FROM freshet.ownership WHERE epoch > 1));
   PERFORM freshet.unhush(hushed);

@@ -13,7 +13,7 @@ CREATE OR REPLACE FUNCTION freshet.note_field(note bigint, field text) RETURNS t
   RETURN 'freshet.note_' || (note % 16)::text || '_' || field;
 
 -- Three of a note's fields are for tickets:
---  spare     is a second reach. A slow writer can put an old position over a newer one, but in only one of the two at a time.
+--  spare     is a second reach, which set-up format 6 had in place of the lanes.
 --  done      is a transaction id. All below it had ended when it was stored, so their statuses may be forgotten.
 --  ticketer  is the freshet.booted() of the run that stored those two. The ring's places are reused, and a dump brings another log's.
 DO $$
@@ -26,43 +26,14 @@ BEGIN
 END
 $$;
 
--- How far a note says that its run's log has got.
-CREATE OR REPLACE FUNCTION freshet.reach_of(note bigint) RETURNS bigint LANGUAGE sql
-  RETURN greatest(pg_sequence_last_value(freshet.note_field(note, 'reach')),
-    CASE WHEN pg_sequence_last_value(freshet.note_field(note, 'ticketer')) = pg_sequence_last_value(freshet.note_field(note, 'booted'))
-      THEN pg_sequence_last_value(freshet.note_field(note, 'spare')) END);
-
 CREATE OR REPLACE FUNCTION freshet.booted() RETURNS bigint LANGUAGE sql IMMUTABLE
   RETURN extract(epoch FROM pg_postmaster_start_time()) * 1000000;
 
--- Two restores of a dump can take the same oids in clusters of one identity, as on servers from one image. But a restore
--- refreshes each materialized view, so this one then draws a random number. It is 0 in a database that came by no dump, and a later refresh keeps it.
-CREATE OR REPLACE FUNCTION freshet.restore_number() RETURNS bigint
-LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  IF (SELECT relispopulated FROM pg_class WHERE oid = to_regclass('freshet.restored')) THEN
-    RETURN (SELECT number FROM freshet.restored);
-  END IF;
-  RETURN NULL;
-END
-$$;
-
-DO $$
-BEGIN
-  IF to_regclass('freshet.restored') IS NULL THEN
-    CREATE MATERIALIZED VIEW freshet.restored AS SELECT coalesce(freshet.restore_number(),
-      CASE WHEN current_setting('freshet.setup', true) <> '' THEN 0 ELSE ('x' || left(gen_random_uuid()::text, 7))::bit(28)::bigint END) AS number WITH NO DATA;
-    CREATE UNIQUE INDEX ON freshet.restored (number); -- for a job that refreshes every view CONCURRENTLY
-  END IF;
-  IF freshet.restore_number() IS NULL THEN
-    REFRESH MATERIALIZED VIEW freshet.restored;
-  END IF;
-END
-$$;
-
--- A dump that is restored over the database makes its files anew, as does a copy from a template. Either takes a new note, and so does the recovery from a backend's crash.
+-- A dump that is restored over the database makes the view anew, and later refreshes it for the first time. A copy from a template has another directory.
+-- Each takes a new note, and so does the recovery from a backend's crash. Plans hold this value, so no later refresh or rewrite may change it.
 CREATE OR REPLACE FUNCTION freshet.run_key() RETURNS bigint LANGUAGE sql IMMUTABLE
-  RETURN freshet.booted() + hashtext(pg_relation_filepath('freshet.restored')) + coalesce(pg_last_wal_replay_lsn() - '0/0', 0);
+  RETURN freshet.booted() + coalesce(pg_last_wal_replay_lsn() - '0/0', 0) + hashtext(concat(rtrim(pg_relation_filepath('pg_class'), '0123456789'),
+    'freshet.restored'::regclass::oid, pg_relation_filenode('freshet.restored') = 'freshet.restored'::regclass::oid));
 
 -- A trigger's test, with the writer's rights.
 CREATE OR REPLACE FUNCTION freshet.is_noted() RETURNS boolean LANGUAGE sql
@@ -72,7 +43,7 @@ CREATE OR REPLACE FUNCTION freshet.is_noted() RETURNS boolean LANGUAGE sql
 -- A digest that pg_upgrade keeps, and a dump or a template does not.
 CREATE OR REPLACE FUNCTION freshet.contents_id() RETURNS bigint
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-  SELECT ('freshet.badge'::regclass::oid::bigint + 40503 * oid::bigint + coalesce(freshet.restore_number(), 0)) % 1048573 FROM pg_database WHERE datname = current_database()
+  SELECT ('freshet.badge'::regclass::oid::bigint + 40503 * oid::bigint + coalesce(freshet.drawn_number(), 0)) % 1048573 FROM pg_database WHERE datname = current_database()
 $$;
 
 -- Three digests of 20 bits, and a flag:
@@ -94,7 +65,7 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.number_predates_view() RETURNS boolean
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF freshet.restore_number() IS NULL THEN
+  IF (SELECT relispopulated FROM pg_class WHERE oid = to_regclass('freshet.restored')) IS NOT TRUE THEN
     RETURN false;
   END IF;
   RETURN EXISTS (SELECT FROM freshet.restored r JOIN pg_type t ON t.typrelid = r.tableoid WHERE (r.xmin::text::bigint - t.xmin::text::bigint) & 0x80000000 <> 0);
@@ -145,6 +116,7 @@ BEGIN
   made := freshet.notes_made();
   PERFORM freshet.check_address(), freshet.renew_mark();
   FOR own IN SELECT * FROM freshet.notes(made) WHERE note > made LOOP
+    PERFORM freshet.hand_lanes_on(own.note - 1);
     PERFORM setval(freshet.note_field(own.note, 'booted'), own.booted), setval(freshet.note_field(own.note, 'began'), own.began),
       setval(freshet.note_field(own.note, 'marks'), own.marks), setval(freshet.note_field(own.note, 'link'), freshet.find_link(made, own.began, own.marks)),
       setval(freshet.note_field(own.note, 'label'), freshet.backup_id()), setval(freshet.note_field(own.note + 1, 'reach'), 0);
@@ -161,7 +133,6 @@ CREATE OR REPLACE FUNCTION freshet.may_note_reach() RETURNS boolean LANGUAGE sql
     OR has_sequence_privilege('freshet.admitted'::regclass, 'SELECT') AND pg_sequence_last_value('freshet.admitted') IS NOT DISTINCT FROM freshet.admission());
 
 -- Records that the run's log reaches past all that it has flushed. The commit makes that as durable as the shard is declared to be.
--- A caller that was slow may overwrite a higher value, so each goes on until its own covers every token so far.
 --
 -- A commit whose wait for a replica is cancelled only warns. Unless the caller watches for that, the wait is here, where it fails.
 -- PostgreSQL 16 cannot flush on demand, and so has only the commit.
@@ -170,8 +141,6 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   quorum boolean := freshet.compiled()->'quorum';
   waits  boolean := quorum AND NOT watched AND current_setting('server_version_num')::integer >= 170000;
-  reach  bigint;
-  place  regclass;
 BEGIN
   -- The cursor of freshet.forbid_writes may run after this, and would take the record for a write.
   IF current_setting('freshet.writes_forbidden', true) = 'on' THEN
@@ -184,11 +153,12 @@ BEGIN
   IF pg_sequence_last_value('freshet.noted') IS DISTINCT FROM freshet.run_key() THEN
     PERFORM freshet.note_run();
   END IF;
-  place := freshet.note_field(freshet.notes_made(), 'reach');
-  LOOP
-    reach := setval(place, (pg_current_wal_insert_lsn() - '0/0')::bigint);
-    EXIT WHEN reach >= pg_current_wal_flush_lsn() - '0/0';
-  END LOOP;
+  BEGIN
+    PERFORM freshet.store_reach();
+    RAISE SQLSTATE 'FR0T0';
+  EXCEPTION WHEN SQLSTATE 'FR0T0' THEN
+    NULL;
+  END;
   IF waits THEN
     IF NOT freshet.await_quorum(pg_logical_emit_message(false, 'freshet', '', true)) THEN
       RAISE 'no token: this shard is declared with acks: quorum, but too few synchronous replicas hold its log' USING ERRCODE = 'object_not_in_prerequisite_state';

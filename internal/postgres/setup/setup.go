@@ -45,7 +45,7 @@ var files embed.FS
 
 // parts are the files of the script's first transaction, in its order.
 var parts = []string{
-	"preflight", "trust", "records", "quiet", "intruders", "duplicates", "callers", "switch", "former", "naming", "identity", "address", "admission", "badges", "resets", "runs", "garbled_notes", "disk", "view", "lookups", "garbled_records", "receipts", "shard", "hash", "owner", "route", "buckets",
+	"preflight", "trust", "records", "quiet", "intruders", "duplicates", "callers", "switch", "former", "naming", "identity", "address", "admission", "badges", "resets", "restored", "lanes", "runs", "garbled_notes", "disk", "view", "lookups", "garbled_records", "receipts", "shard", "hash", "owner", "route", "buckets",
 	"mending", "snapshot", "bar", "triggers", "leavers", "fitness", "code", "lift", "confine", "restores", "events", "vet",
 	"keys", "reads", "partitions", "publication", "generated", "durability", "confirmations", "rest", "promotion", "history", "guard", "token", "move", "ticket", "grants", "finish",
 }

@@ -8,25 +8,6 @@
 -- The freshet.run_key() of the last note that has the fields of tickets.
 CREATE SEQUENCE IF NOT EXISTS freshet.ticketed;
 
-CREATE OR REPLACE FUNCTION freshet.note_places(field text) RETURNS regclass[]
-LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  RETURN ARRAY(SELECT freshet.note_field(note, field)::regclass FROM generate_series(0, 15) note);
-END
-$$;
-
--- The place must be no constant of the plan, which may be older than the run's note.
-CREATE OR REPLACE FUNCTION freshet.store_position(field text) RETURNS bigint LANGUAGE sql
-  RETURN setval((freshet.note_places(field))[freshet.notes_made() % 16 + 1], (pg_current_wal_insert_lsn() - '0/0')::bigint);
-
--- Stores the end of the log as the run's reach and then as its spare. It returns the lower of the two.
-CREATE OR REPLACE FUNCTION freshet.store_reach() RETURNS bigint LANGUAGE sql
-  RETURN least(freshet.store_position('reach'), freshet.store_position('spare'));
-
--- A sequence's record takes 104 bytes or more. If the log has grown by less than three, the last two stores replaced no higher position.
-CREATE OR REPLACE FUNCTION freshet.stored_alone(reach bigint) RETURNS boolean LANGUAGE sql
-  RETURN (pg_current_wal_insert_lsn() - '0/0')::bigint - reach < 312;
-
 -- Whether this run has given a ticket, and none of the refusals of freshet.prepare_tickets can apply.
 CREATE OR REPLACE FUNCTION freshet.tickets_ready(shard jsonb) RETURNS boolean LANGUAGE sql
   RETURN pg_sequence_last_value('freshet.ticketed') = freshet.run_key()
@@ -65,13 +46,10 @@ BEGIN
 END
 $$;
 
--- Repairs a reach that the caller may have lowered, and moves the note's done on.
+-- Moves the note's done on.
 CREATE OR REPLACE FUNCTION freshet.tend_note() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  FOR attempt IN 1..16 LOOP
-    EXIT WHEN freshet.stored_alone(freshet.store_reach());
-  END LOOP;
   PERFORM setval(freshet.note_field(freshet.notes_made(), 'done'), pg_snapshot_xmin(pg_current_snapshot())::text::bigint);
 END
 $$;
@@ -93,7 +71,7 @@ BEGIN
   PERFORM freshet.await_admission();
   PERFORM freshet.note_run() WHERE pg_sequence_last_value('freshet.noted') IS DISTINCT FROM freshet.run_key();
   -- These stores replace what an earlier run left in the place. So nothing is cleared, and a late writer cannot clear another's.
-  PERFORM freshet.tend_note();
+  PERFORM freshet.tend_note(), setval(freshet.note_field(freshet.notes_made(), 'spare'), (pg_current_wal_insert_lsn() - '0/0')::bigint);
   PERFORM setval(freshet.note_field(freshet.notes_made(), 'ticketer'), freshet.booted()), setval('freshet.ticketed', freshet.run_key());
 END
 $$;
@@ -171,9 +149,9 @@ BEGIN
   BEGIN
     -- A sequence's record bears no transaction id in a savepoint that has not written, but a message's always does.
     -- This block is rolled back, so no logical subscriber is sent the message. The stores and the variables stay.
-    mark := CASE WHEN pg_logical_emit_message(true, 'freshet', '') IS NOT NULL THEN freshet.store_reach() END;
+    mark := CASE WHEN pg_logical_emit_message(true, 'freshet', '') IS NOT NULL THEN pg_current_wal_insert_lsn() - '0/0' END;
     -- About one call in a hundred tends the note for the sake of its done.
-    IF NOT freshet.stored_alone(mark) OR mark % 8192 < 64 THEN
+    IF mark % 8192 < 64 THEN
       PERFORM freshet.tend_note();
     END IF;
     ticket := concat_ws('.', freshet.ticket_head(freshet.compiled()), to_hex(mark), to_hex(pg_current_xact_id()::text::bigint));
@@ -184,6 +162,7 @@ BEGIN
     ELSIF cardinality(keys) > 1 THEN
       ticket := freshet.keyed_tickets(ticket, keys);
     END IF;
+    mark := freshet.store_reach(); -- This comes last, since its lock is held until the block ends.
     RAISE SQLSTATE 'FR0T0';
   EXCEPTION
     WHEN SQLSTATE 'FR0T0' THEN

@@ -384,8 +384,7 @@ func TestARecoveryToAnyPlaceInABusyLogLosesNoTicketSilently(t *testing.T) {
 			}
 		}
 	}
-	// Two slow writers at the very place of the cut can lower both the reach and the spare, which alarms a few sessions.
-	if t.Logf("%d verdicts, %d on lost rows, and %d needless alarms", verdicts, lost, needless); lost == 0 || lost == verdicts || needless > verdicts/100 {
+	if t.Logf("%d verdicts, %d on lost rows, and %d needless alarms", verdicts, lost, needless); lost == 0 || lost == verdicts || needless > 0 {
 		t.Fail()
 	}
 }

@@ -351,13 +351,14 @@ func TestNoLogicalSubscriberSeesATicket(t *testing.T) {
 		WHERE data !~ '^(BEGIN|COMMIT)'`, "table table message:")
 }
 
-// A slow ticket can leave an old position in the reach for a moment.
+// Under set-up format 6, a slow ticket could leave an old position in the reach.
 func TestARecordedTokenIsVouchedForByTheSpareToo(t *testing.T) {
 	t.Parallel()
 	s := startTicketing(t, pgtest.Options{})
 	w := s.write()
 	const reach = "SELECT (freshet.runs()->-1->>'Reach')::bigint"
-	s.exec("SELECT setval(freshet.note_field(freshet.notes_made(), 'reach'), 1)")
+	s.exec("SELECT setval(freshet.note_field(freshet.notes_made(), 'spare'), freshet.reach_of(freshet.notes_made()))")
+	s.exec("SELECT setval(freshet.note_field(freshet.notes_made(), 'reach'), 1), setval(lane, 0) FROM unnest(freshet.lanes()) lane")
 	if got := pgtest.Value[uint64](t, s.Primary(), reach); got < uint64(w.Mark()) {
 		t.Errorf("the reach is %d, before the mark %d", got, w.Mark())
 	}

@@ -26,7 +26,7 @@ BEGIN
 END
 $$;
 
--- What this server's tokens begin with, given freshet.compiled(). While a session is on a primary, only freshet.note_restore changes it, so the planner works it out once.
+-- What this server's tokens begin with, given freshet.compiled(). While a session is on a primary, only a restore changes it, and that calls freshet.discard_plans. So the planner works it out once.
 -- The server's start names its run, which tells this log from another with the same timeline. An open part is on timeline 0.
 CREATE OR REPLACE FUNCTION freshet.token_head(shard jsonb, open boolean) RETURNS text
 LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
