@@ -45,7 +45,7 @@ The node takes answers only from the stream that its position is joined to and t
 | Writes under `wal_level = replica` | The scout names the table, since deletes lack their keys. |
 | A bucket moves, perhaps back | Its epoch differs. The rows that changed are named as well. |
 | A list or an absence changes | The scout names the keys before and after, or the table. A list is loaded whole or not at all. |
-| `freshet drop`, or a spot check's | etcd has its count, and the node reads that before any file. A node without etcd removes the file before the command returns. |
+| `freshet drop`, or a spot check's | etcd has its count, and the node reads that before any file. A node without etcd removes the file before the command returns, and [marks the drop in the WAL](bugs/W807.md). |
 | A bad release, another cluster, another secret | The header differs, or does not open. |
 
 **Tokens.** A loaded row is labelled with the position at which the node caught up, on the present timeline, and never with one from the file. So a session that reads it gets what a fill at that moment would give: a position of the present run, at or past the row's commit.

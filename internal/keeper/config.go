@@ -52,7 +52,7 @@ func (c *Config) forProber() prober.Config {
 }
 
 func (c *Config) forStream() stream.Config {
-	return stream.Config{Spec: c.Spec, Rank: c.Rank, Nodes: c.Nodes, Zones: c.Zones, Trial: c.Trial}
+	return stream.Config{Spec: c.Spec, Rank: c.Rank, Nodes: c.Nodes, Zones: c.Zones, Trial: c.Trial, Sole: c.Sole}
 }
 
 func (c *Config) forGuard() guard.Config {

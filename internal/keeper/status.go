@@ -9,6 +9,8 @@ import (
 type Status struct {
 	// Source is the member being streamed, or -1.
 	Source int
+	// Primary is the member that leads the shard, or -1.
+	Primary int
 	// Feeding says that nodes could follow this keeper and serve.
 	Feeding bool
 	// Proving says that its probes give proofs, whether or not it has a stream.
@@ -37,7 +39,7 @@ type MemberStatus struct {
 func (k *Keeper) Status(now clock.Instant) Status {
 	status := Status{
 		Source: -1, Feeding: k.stream.Log().Ready() && now.Sub(k.stream.Proven().At) < protocol.Usable, Guard: k.guard.State().Guard,
-		Proving: k.proofs(now) == protocol.Flowing,
+		Proving: k.proofs(now) == protocol.Flowing, Primary: k.ledger.Leadership.Primary(),
 		Granted: k.guard.Granted(), Queued: k.guard.Queued(),
 		Admission: k.prober.AdmissionProblem(now), Unlisted: k.ledger.Unlisted(), WroteAfter: k.ledger.Leadership.WroteAfter(), VacantSince: k.ledger.VacantSince(),
 	}

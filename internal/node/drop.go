@@ -3,19 +3,27 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/postgres/scout"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
-// dropTimeout is how long an operator's drop waits to be passed on.
-const dropTimeout = 1500 * time.Millisecond
+const (
+	// dropTimeout is how long an operator's drop waits to be passed on.
+	dropTimeout = 1500 * time.Millisecond
+	// markTimeout is how long a node without etcd waits for the primaries to log one.
+	markTimeout = 5 * time.Second
+)
 
 // Drop implements admin.Backend.
 func (n *node) Drop(ctx context.Context, tables [][]string) error {
@@ -46,8 +54,9 @@ func (n *node) Drop(ctx context.Context, tables [][]string) error {
 	}
 	n.cache.TakeDrops(clock.Now(), n.cluster.View().Drops)
 	n.mesh.Flush()
-	// Elsewhere etcd's record of the drop rules the files out.
-	if err := n.dataDir.Dropped(ctx); err != nil && n.config.Load().Etcd == nil {
+	if n.config.Load().Etcd != nil {
+		_ = n.dataDir.Dropped(ctx) // etcd's record of the drop rules the files out.
+	} else if err := n.outlastSavedRows(ctx, last); err != nil {
 		return err
 	}
 	for began := time.Now(); len(begun) > 0 && ctx.Err() == nil && time.Since(began) < dropTimeout; {
@@ -90,11 +99,49 @@ func (n *node) recordKnownDrops(ctx context.Context) error {
 	}
 	if n.config.Load().Etcd == nil {
 		// The record lasts only as long as this node, so the files must go first.
-		if err := n.dataDir.Dropped(ctx); err != nil {
+		if err := n.outlastSavedRows(ctx, unrecorded); err != nil {
 			return err
 		}
 	}
 	return n.cluster.KeepDrops(ctx, unrecorded)
+}
+
+// outlastSavedRows keeps rows from before some drops from being loaded, for a node without etcd. The drops must have been carried out.
+func (n *node) outlastSavedRows(ctx context.Context, dropped map[keyspace.Shard]protocol.Drops) error {
+	removal := n.dataDir.Dropped(ctx)
+	ctx, cancel := context.WithTimeout(ctx, markTimeout)
+	defer cancel()
+	var marks errgroup.Group
+	for shard, drops := range dropped {
+		marks.Go(func() error {
+			if err := n.markDrops(ctx, shard, drops); err != nil {
+				return fmt.Errorf("the entries were dropped, but an earlier copy of data_dir could bring them back; "+
+					"run this again when the primary of shard %d can log the drop: %w", shard, err)
+			}
+			return nil
+		})
+	}
+	return errors.Join(removal, marks.Wait())
+}
+
+func (n *node) markDrops(ctx context.Context, shard keyspace.Shard, drops protocol.Drops) error {
+	r := n.keepers.get(shard)
+	if r == nil {
+		return errStopped
+	}
+	primary := r.status().Primary
+	if primary < 0 {
+		return errors.New("no member is known to be it")
+	}
+	target := r.target(primary)
+	r.mu.Lock()
+	target.Probed = r.probed[primary]
+	r.mu.Unlock()
+	var tables []string
+	for _, drop := range drops {
+		tables = append(tables, drop.Table)
+	}
+	return scout.MarkDrop(ctx, target, tables)
 }
 
 func (n *node) logLoss(loss cache.Loss) {

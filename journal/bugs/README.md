@@ -262,6 +262,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [W2](W2.md): A Go session went back after a multi-get
 - [W3](W3.md): A lone `url` moved to a promoted standby, and the old primary went on proving freshness
 - [W4](W4.md): Rows depended on output settings, `money` had the wrong scale, and a table's access method was ignored
+- [W807](W807.md): An old disk undid the drop of a node without etcd
 - [W8](W8.md): A rolled-back savepoint was served
 - [W10](W10.md): One slip in a move gave wrong rows
 - [W13-reindex](W13-reindex.md): Absences outlived the `REINDEX` that brought their rows back
@@ -340,6 +341,8 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [rolled-back-token](rolled-back-token.md): No `LOST` after a rollback with memory (an assumption if no node can see it)
 - [same-number](same-number.md): A write on another timeline with the same number got no `LOST`
 - [seized-back](seized-back.md): A later seizure hid an earlier one
+- [T801](T801.md): A ticket after a table's restore hid an earlier one's loss
+- [T802](T802.md): Probes missed `freshet.note_restore()` for 5 s
 - [TC7](TC7.md): No `LOST` when a take was undone and the move then abandoned
 - [TD10](TD10.md): No LOST after a second restore, from a later copy of the original log
 - [TH8](TH8.md): No LOST for a write on a timeline whose number was used again
@@ -458,6 +461,8 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [rare-alarms](rare-alarms.md): Two histories gave LOST though no write was lost
 - [returned-log](returned-log.md): A false `LOST` after a log that had been cut short came back (open for tokens with no record)
 - [row-after-lost](row-after-lost.md): A discarded row could follow its `LOST`
+- [T808](T808.md): A job on every materialized view made writes slow, and tickets lost
+- [T809](T809.md): Two interrupted writers lowered a run's reach
 - [TB1](TB1.md): Another store's node shed a session's token, or called it lost
 - [TE1](TE1.md): A false LOST while a dead replica was marked out
 - [ticket-alarms](ticket-alarms.md): Beside tickets, other tokens got more needless `LOST`
@@ -747,6 +752,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [P203](P203.md): With its only synchronous replica down, a shard serves no miss (open without scouts)
 - [guard-without-scout](guard-without-scout.md): Just after a pair loses its replica, a keeper that cannot fill may become the guard (open)
 - [P208](P208.md): An old primary that merely started again stopped all reads
+- [passing-disk-error](passing-disk-error.md): A passing error deleted saved rows
 - [pending-list](pending-list.md): A quorum was believed before commits waited for it
 - [postponed-beat](postponed-beat.md): A fill fails on a connection that its member has ended as idle
 - [prisma-strangers](prisma-strangers.md): Under Prisma, a session got another user's token

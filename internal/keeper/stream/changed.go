@@ -71,5 +71,23 @@ func (rd *Reader) TablesInDoubt(place protocol.Place, from, to wal.LSN) (tables 
 	for _, commit := range t.amend(nil, from, to) {
 		tables = append(tables, commit.Tables...)
 	}
+	// Without etcd, an earlier process has left its drops only in the log, where a scout finds them and a stream does not.
+	if rd.config.Sole && rd.stream.began < rd.stream.flushed {
+		for _, table := range rd.facts.Catalog.Tables {
+			tables = append(tables, origin.TableChange{Table: table.Name, Why: "the stream began before the end of the primary's log, and may pass over a drop"})
+		}
+	}
 	return tables
+}
+
+// primarysLog returns how much the primary had flushed at its last answer, or Never.
+func (rd *Reader) primarysLog() wal.LSN {
+	primary := rd.ledger.Leadership.Primary()
+	if rd.FromPrimary() {
+		primary = rd.stream.member
+	}
+	if primary >= 0 {
+		return rd.ledger.Member(primary).Held
+	}
+	return wal.Never
 }

@@ -33,7 +33,7 @@ type Config struct {
 	Spec        config.Shard
 	Rank, Nodes int
 	Zones       placement.KeeperZones
-	Trial       bool
+	Trial, Sole bool
 }
 
 // Subscribers are the nodes that take the log.

@@ -51,8 +51,8 @@ type stream struct {
 	// catalog is what the member showed, at shownAt, when the stream was asked for.
 	catalog *origin.Catalog
 	shownAt wal.LSN
-	// began is where its slot did.
-	began wal.LSN
+	// began is where its slot did. flushed is how much log the primary had when it was asked for, or Never if that was unknown.
+	began, flushed wal.LSN
 	// restart is its slot's first, which covers the time until a probe has looked at the slots.
 	restart origin.Restart
 	// failures counts the streams in a row that this run of the member ended at once.
@@ -195,6 +195,7 @@ func (rd *Reader) steer(now clock.Instant) {
 			s.state, s.since, s.goodAt, s.unmutedAt = opening, now, now, now
 			s.member, s.run = best, rd.ledger.Member(best).Started
 			s.catalog, s.shownAt = rd.ledger.Member(best).Catalog, rd.ledger.Member(best).Replayed
+			s.flushed = rd.primarysLog()
 			rd.effects.OpenStream(s.id, best)
 			rd.forceRecord(now)
 		}

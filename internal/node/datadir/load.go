@@ -3,6 +3,7 @@ package datadir
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 	"runtime"
 	"sync"
@@ -15,6 +16,9 @@ import (
 
 // A load looks whether the node has caught up after each hundredth of the time that it has waited, within these bounds.
 const shortestCatchUpTick, longestCatchUpTick = 5 * time.Millisecond, 100 * time.Millisecond
+
+// readPatience is how long a node tries to read a file. No save replaces it meanwhile.
+const readPatience = 20 * time.Second
 
 var (
 	errCrashLoop = errors.New("the node has twice crashed within a minute of loading it")
@@ -69,19 +73,45 @@ func (d *Dir) reject(shard keyspace.Shard, why error) {
 	d.change(shard, func(s *ShardStatus) { s.Load = Load{State: Unused, Why: why.Error()} })
 }
 
-func (d *Dir) load(ctx context.Context, shard keyspace.Shard, turns chan struct{}) {
-	began := time.Now()
+// open reads the header of a shard's file.
+func (d *Dir) open(shard keyspace.Shard) (*os.File, *saved.Load, error) {
 	file, err := os.Open(d.disk.file(shard))
 	if err != nil {
+		return nil, nil, err
+	}
+	load, err := saved.Open(file, d.Owner(), shard, time.Now())
+	if err != nil {
+		file.Close()
+		return nil, nil, err
+	}
+	return file, load, nil
+}
+
+// mayPass reports whether an error is the system's, such as a lack of descriptors, and so says nothing of the file.
+func mayPass(err error) bool {
+	var failed *fs.PathError
+	return errors.As(err, &failed) && !errors.Is(err, fs.ErrNotExist)
+}
+
+func (d *Dir) load(ctx context.Context, shard keyspace.Shard, turns chan struct{}) {
+	began := time.Now()
+	file, load, err := d.open(shard)
+	if mayPass(err) {
+		d.Logger.Warn("the saved rows cannot be read yet", "shard", shard, "why", err)
+	}
+	for mayPass(err) && time.Since(began) < readPatience && ctx.Err() == nil {
+		time.Sleep(longestCatchUpTick)
+		file, load, err = d.open(shard)
+	}
+	if mayPass(err) {
+		d.endLoad(shard, Load{}, time.Since(began), err)
+		return
+	} else if err != nil {
 		d.reject(shard, err)
 		return
 	}
 	defer file.Close()
-	load, err := saved.Open(file, d.Owner(), shard, began)
-	if err != nil {
-		d.reject(shard, err)
-		return
-	} else if ctx.Err() != nil {
+	if ctx.Err() != nil {
 		return
 	}
 	d.openFiles.Add(1)

@@ -100,6 +100,8 @@ func (d *decoder) decode(r record) error {
 		handle = (*decoder).end
 	case r.manager == standbyManager && op == standbyLock:
 		handle = (*decoder).lock
+	case r.manager == messageManager && r.end > d.After:
+		handle = (*decoder).message
 	case r.manager == databaseManager && (op == databaseCopy || op == databaseCreate) && r.end > d.After:
 		handle = (*decoder).create
 	default:
@@ -203,18 +205,23 @@ func (d *decoder) end(r record, p payload) (err error) {
 	for i := 0; all.altered && i < len(all.locked); i++ {
 		all.AddTable(origin.TableChange{Table: all.locked[i], Why: "the table was altered or truncated while the stream was away"})
 	}
-	if r.end <= d.Described && (r.end+recentLog <= d.Described || !all.Lists()) {
+	d.found(&all.Set, r.end, d.xids[len(d.xids)-1])
+	return nil
+}
+
+// found takes over what has changed at a position.
+func (d *decoder) found(changed *changes.Set, end wal.LSN, xid origin.XID) {
+	if end <= d.Described && (end+recentLog <= d.Described || !changed.Lists()) {
 		// What came before a table's change may have been misread, and must not reach a node without it.
 		for _, commit := range d.commits {
 			for _, change := range commit.Changes {
 				d.backlog.Add(change)
 			}
 		}
-		d.backlog.Take(&all.Set)
-		d.commits, d.backlogEnd = nil, r.end
-	} else if commit := all.Commit(); !commit.Empty() {
-		commit.End, commit.XID = r.end, d.xids[len(d.xids)-1]
+		d.backlog.Take(changed)
+		d.commits, d.backlogEnd = nil, end
+	} else if commit := changed.Commit(); !commit.Empty() {
+		commit.End, commit.XID = end, xid
 		d.commits = append(d.commits, commit)
 	}
-	return nil
 }

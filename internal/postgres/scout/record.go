@@ -17,6 +17,7 @@ const (
 	standbyManager     manager = 8
 	heap2Manager       manager = 9
 	heapManager        manager = 10
+	messageManager     manager = 21
 	firstCustomManager manager = 128
 )
 
