@@ -12,6 +12,7 @@ We cannot list such libraries. Nor can the package tell code that has lost its s
 | Give a stray write's token to all open requests | They would be told of its loss. |
 | **Run each of Express's layers in its request's session** | Chosen. It is exact, but only for Express, and only until a handler calls such a library. |
 | **While a request is open, stray reads are strict, and stray writes give all open requests the strict part** | Chosen for the rest. One counter does it, which a request compares whenever its token is taken. |
+| **Give the strict part to each other session that a write's result wakes** | Chosen for a queue that runs a write in a stranger's open session. V8's promise hook is on until the promise jobs have run out, and only while another session is open. |
 
 A stray read that is answered with a token counts as a write, or the user could go back. A finished session counts as none, since a socket keeps the context that opened it.
 
@@ -22,4 +23,5 @@ A process that mixes requests with steady writes outside any session has all of 
 ## What is left
 
 A stray write's loss is not reported. And code that runs in a stranger's session while that is still open cannot be told from the stranger's own: it reads with the stranger's token.
-Its user reads strictly afterwards if the response is ended there.
+Its user reads strictly afterwards only if the write's result wakes it at once, or if the response is ended there.
+To follow every promise from one session into another would need a hook that is always on. We did not build that. A test in clients/node/test/http-rules.test.ts shows the read, and is expected to fail.

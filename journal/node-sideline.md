@@ -17,7 +17,9 @@ Its notices no longer reach the application, and tracers no longer see its queri
 
 Three things have to wait their turn as well: the driver's closing of the socket, which would lose a `COMMIT` that it believes sent; a `COPY` stream, which takes over the socket's data; and all statements while a request to cancel is under way.
 
-It relies on the driver's `connection` and `readyForQuery`, and was run with releases 8.16 and 8.23.
+It relies on the driver's `connection` and `readyForQuery`, and was run with releases 8.11, 8.16 and 8.23.
+
+With [the watch for woken sessions](lost-sessions.md), a transaction of one upsert cost the process 2,554, 1,922 and 1,890 µs, against release 0.6's 2,246, 1,764 and 1,561 in turn with those. The machine was very crowded. It takes as many round trips as before.
 
 ## The test
 

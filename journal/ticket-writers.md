@@ -109,7 +109,7 @@ These add to [the manual](../docs/node-client.md#what-the-wrapper-does), for bot
 - A token stands in for the ticket under `synchronous_commit = off`, or if the commit's wait for a replica is cancelled. It then waits until the write is durable.
 - A result waits for its token for at most the cache's timeout, and the write otherwise has none. The query is then cancelled. A node-postgres pool replaces the connection.
 - Behind a pooler such as PgBouncer, a session also reads strictly for 2 s after each write that has no ticket, since its token may come from another server.
-- Prisma runs the `$transaction([...])` calls of one tick as that tick's first caller, whose session then reads strictly too. If that caller has no session, the writes get no token, so run background jobs in a session.
+- Prisma runs the `$transaction([...])` calls of one tick as that tick's first caller, whose session then reads strictly too.
 
 ## The main job, on an idle machine
 

@@ -10,7 +10,7 @@ While a quorum's replicas were down, a wrapped pool of 4 that ran only `SELECT t
 After `timeoutMs` the pool closed its socket and opened another, but `freshet.token()` went on for 10 s.
 
 ## Fix
-The wrapper sends PostgreSQL's request to cancel. The connection takes no other statement until the server has acted on it. A `statement_timeout` would not do, since it does not cover the commit's wait for replicas.
+The wrapper sends PostgreSQL's request to cancel. It repeats that for a while, since a server that has yet to begin the query ignores it. The connection takes no other statement until the server has acted on it. A `statement_timeout` would not do, since it does not cover the commit's wait for replicas.
 
 ## Cost
 One short connection for each late token. Such a `SELECT` still waits for `timeoutMs`, since nothing says that it did not write.

@@ -569,6 +569,8 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [V806-node](V806-node.md): A Node.js watch brought lost writes back, repeated a loss, or gave a lost row
 - [V813](V813.md): One deeply nested row stopped all of a Node.js process's watches
 - [node-watch-clock](node-watch-clock.md): A Node.js watch forgot a node's hidden pause
+- [node-cursor-token](node-cursor-token.md): In Node.js, a write through a cursor, `COPY` or a queue of statements got no token
+- [prisma-batches](prisma-batches.md): Prisma's batches got no token if a tick's first caller had no session
 - [node-late-ticket](node-late-ticket.md): The Node.js package reported a commit as failed, when only its ticket had timed out
 - [numeric-rounded](numeric-rounded.md): Decode rounded a numeric integer into a float
 - [TB2](TB2.md): The token of a write was lost with its redirect

@@ -18,4 +18,4 @@ The Python package does ask before it commits a transaction block whose queries 
 We did not build a `BEGIN` around each such query. It would cost every read two round trips, and an interrupt could leave it open.
 
 ## Test
-The statements in clients/testdata/vectors.json. In Python, `test_a_write_that_looks_like_a_read_gets_a_token`, which is expected to fail under autocommit.
+The statements in clients/testdata/vectors.json. In Python, `test_a_write_that_looks_like_a_read_gets_a_token`, which is expected to fail under autocommit. In Node.js, "a session sees a write that a view makes", which is expected to fail.

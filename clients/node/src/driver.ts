@@ -5,6 +5,7 @@ import type { Socket } from "node:net";
 
 export interface Result {
   command: string | null;
+  rowCount: number | null;
 }
 export type Callback = (error: Error | null | undefined, result?: Result | Result[]) => void;
 

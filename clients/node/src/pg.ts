@@ -1,29 +1,19 @@
 // Gives sessions the tokens of their writes through node-postgres.
 //
 // The application's statements are passed on as they are, and each gets its own result or error, whatever becomes of the token.
-// A ticket is asked for just before an explicit COMMIT, in a savepoint, where a failure cannot undo the write.
-// Otherwise a token is asked for after the commit, and only on a connection that has no transaction and nothing queued.
-// A session that can have neither gets the strict part.
+// An explicit COMMIT takes a ticket if it can. Otherwise a token is asked for after the commit, and only on a connection that has no transaction and nothing queued.
+// A session that can have neither gets the strict part, and a token too if its own statement is the one that leaves the connection idle.
 
 import type { Callback, Client, Config, Method, Pool, Result, Submittable } from "./driver.js";
-import { deliverToWriter, isFromPrisma, unwatched } from "./prisma.js";
-import { current, inSession, noteStray, type Scope } from "./session.js";
+import { deliverToWriter, isFromPrisma } from "./prisma.js";
+import { current, inSession, noteStray, Scope } from "./session.js";
 import { cancelsWait, Sideline } from "./sideline.js";
 import { isPlainCommit, mayBegin, mayCommit, mayWrite } from "./statements.js";
+import { Ticketer } from "./ticket.js";
 import type { Tokens } from "./tokens.js";
+import { coverWoken, unwatched } from "./woken.js";
 
-/**
- * A ticket writes to the log, which makes its commit wait for replicas. So only a transaction that has changed a logged table takes one.
- * The counts may include the connection's last few transactions, so a change of any other table rules a ticket out too.
- */
-const TICKET = `SAVEPOINT freshet_commit; SELECT CASE WHEN pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL AND (
-  SELECT pg_catalog.bool_and(relpersistence = 'p') FROM pg_catalog.pg_class WHERE oid >= 16384 AND relkind = 'r'
-    AND pg_catalog.pg_stat_get_xact_tuples_inserted(oid) + pg_catalog.pg_stat_get_xact_tuples_updated(oid) + pg_catalog.pg_stat_get_xact_tuples_deleted(oid) > 0
-  ) THEN freshet.try_ticket() END`;
-const RETREAT = "ROLLBACK TO freshet_commit";
-const IN_FAILED_TRANSACTION = "25P02";
-/** A connection that has had so many commits in a row with no ticket asks only at every so many, which saves the others a round trip. */
-const PATIENCE = 16;
+const ROW_COMMANDS = new Set<unknown>(["INSERT", "UPDATE", "DELETE", "MERGE"]);
 const TOKEN = "SELECT freshet.token()";
 /** Under synchronous_commit = off, this waits until the commit is durable. No read would show it sooner. */
 const DURABLE_TOKEN = `SET LOCAL synchronous_commit = on; ${TOKEN}`;
@@ -119,21 +109,28 @@ function recipients({ config, session }: Statement, writers: Set<Writer>): Write
   return isFromPrisma(config) ? [session] : [...writers];
 }
 
+/** Prisma may have run any open session's statement in a context that has none. */
+const needsToken = ({ config }: Statement, writers: Writer[]) => writers.some(Boolean) || (isFromPrisma(config) && Scope.open > 0);
+
 class Connection {
   private readonly send: Method;
   private readonly sideline: Sideline;
+  private readonly ticketer: Ticketer;
   /** What the last ReadyForQuery said. */
   private inTransaction = false;
   /** Who may have written in the open transaction, and in the one which that ReadyForQuery ended. */
   private writers = new Set<Writer>();
   private lastWriters = new Set<Writer>();
+  /** Who has committed a write since the connection was last at rest, and could not be given a token. */
+  private readonly owed = new Set<Writer>();
   /** The statements that are queued or running, oldest first. */
   private readonly running = new Set<Statement>();
   /** The session that is waiting for the connection to open. */
   private opener: Scope | undefined;
   private pooled: boolean | undefined;
   private tokenQuery = TOKEN;
-  private commitsWithNoTicket = 0;
+  /** A statement of the open transaction has said that it changed rows. */
+  private changedRows = false;
   /** The statement whose ticket will do, if it commits with no warning that its wait for a replica was cancelled. */
   private ticketed: Statement | undefined;
 
@@ -145,6 +142,7 @@ class Connection {
     const [connect, end] = [keepingSession(client.connect.bind(client)), keepingSession(client.end.bind(client))];
     const emit = client.connection.emit.bind(client.connection) as Method;
     this.sideline = new Sideline(client, (event, ...args) => current.run(this.sessionOf(event), emit, event, ...args), options.timeoutMs);
+    this.ticketer = new Ticketer(this.sideline);
     client.connection.emit = (event: string | symbol, ...args: unknown[]) => Boolean(current.run(undefined, () => this.sideline.hear(event, ...args)));
     client.query = (config, values, callback) => this.query(config, values, callback);
     client.connect = (...args) => {
@@ -202,21 +200,28 @@ class Connection {
       // The COMMIT of a spoiled transaction rolls back with no error. But one whose ticket only outlasted the driver's timeout commits.
       const undone = results[0]?.command === "COMMIT" ? undefined : ticketError;
       const error = failure ?? undone;
-      const writers = this.end(statement, error ? undefined : results);
+      const writers = this.end(statement, error ? undefined : results) ?? this.stillOwed(statement);
       const deliver = () => (undone ? done(error) : done(failure, result));
       if (!writers) deliver();
-      else if (error || !writers.some(Boolean)) this.finish(statement, writers, undefined, deliver);
+      else if (error || !needsToken(statement, writers)) this.finish(statement, writers, undefined, deliver);
       else if (this.ticketed === statement) this.finish(statement, writers, statement.ticket, deliver);
-      else this.awaitToken((token) => this.finish(statement, writers, token, deliver));
+      else this.awaitToken(writers, (token) => this.finish(statement, writers, token, deliver));
     };
     if (this.wantsTicket(statement)) {
-      this.takeTicket((outcome) => {
+      this.ticketer.take(this.changedRows, (outcome) => {
         if (outcome instanceof Error) ticketError = outcome;
-        else if (outcome) [statement.ticket, this.ticketed, this.commitsWithNoTicket] = [outcome, statement, 0];
-        this.sideline.free();
+        else if (outcome) [statement.ticket, this.ticketed] = [outcome, statement];
       });
     }
     this.begin(statement, config, values, ended);
+  }
+
+  /** Returns a statement's session if a token can now be taken for its earlier write. A stranger's statement does not wait for one. */
+  private stillOwed({ session }: Statement): Writer[] | undefined {
+    if (this.inTransaction || !this.isIdle) return undefined;
+    const isOwed = this.owed.has(session);
+    this.owed.clear();
+    return isOwed ? [session] : undefined;
   }
 
   private begin(statement: Statement, ...args: unknown[]): void {
@@ -231,32 +236,21 @@ class Connection {
 
   private wantsTicket(statement: Statement): boolean {
     if (!this.inTransaction || !this.isIdle || !isPlainCommit(statement.config.text) || this.writers.size === 0) return false;
-    if (!recipients(statement, this.writers).some(Boolean)) return false;
-    const misses = this.commitsWithNoTicket++;
-    return misses < PATIENCE || misses % PATIENCE === 0;
+    return needsToken(statement, recipients(statement, this.writers)) && this.ticketer.isWorthAsking();
   }
 
-  /** Calls back with a ticket, or with none. An error says that the attempt may have spoiled the transaction, as when the connection is lost. */
-  private takeTicket(done: (outcome: string | undefined | Error) => void): void {
-    this.sideline.ask(TICKET, (outcome) => {
-      if (!(outcome instanceof Error)) done(outcome);
-      else if ("code" in outcome && outcome.code === IN_FAILED_TRANSACTION) done(undefined);
-      else this.sideline.ask(RETREAT, (retreat) => done(retreat instanceof Error ? outcome : undefined));
-    });
-  }
-
-  /** A Submittable tells of its own end, which cannot wait for a token. */
+  /** A Submittable's user may go on before the token has come, as a cursor's does with the last row. So it gets the strict part first. */
   private submit(query: Submittable, values: unknown, callback: unknown): unknown {
     const statement: Statement = { config: { text: query.text ?? query.cursor?.text }, session: current.getStore() };
     for (const name of ["handleError", "handleReadyForQuery"] as const) {
       const handle = inSession(query[name]?.bind(query) ?? ((): unknown => undefined));
       query[name] = (...args) => {
         const writers = this.end(statement, name === "handleError" ? undefined : []);
-        for (const tokens of writers ?? []) {
-          if (tokens) tokens.addStrictPart();
-          else noteStray();
-        }
-        return handle(...args);
+        if (!writers) return handle(...args);
+        const hasToken = name === "handleReadyForQuery" && needsToken(statement, writers);
+        this.finish(statement, writers, undefined, () => hasToken || handle(...args));
+        if (hasToken) this.awaitToken(writers, (token) => this.finish(statement, writers, token, () => handle(...args)));
+        return undefined;
       };
     }
     // A COPY stream takes over the socket's data, which must not be ours.
@@ -282,6 +276,7 @@ class Connection {
 
     const rolledBack = results?.length === 1 && results[0]?.command === "ROLLBACK";
     const saysCommit = results?.length ? results.some(({ command }) => command === "COMMIT") : mayCommit(config.text);
+    this.changedRows = this.inTransaction && !saysCommit && (this.changedRows || Boolean(results?.some(({ command, rowCount }) => rowCount && ROW_COMMANDS.has(command))));
     if (writers.size === 0 || rolledBack || (this.inTransaction && !saysCommit)) return undefined;
     return recipients(statement, writers);
   }
@@ -299,11 +294,12 @@ class Connection {
       give(tokens);
       this.options.grown(tokens);
     }
+    if (Scope.open > (session?.isOpen ? 1 : 0)) coverWoken([...writers, session]);
     deliver();
   }
 
   /** Calls back exactly once, with a token for all that this connection has committed, or with none. */
-  private awaitToken(done: (token: string | undefined) => void): void {
+  private awaitToken(writers: Writer[], done: (token: string | undefined) => void): void {
     let waiting = true;
     const end = (outcome: string | Error) => {
       if (!waiting) return;
@@ -317,7 +313,11 @@ class Connection {
       this.sideline.abandon();
       end(new Error("the token did not come in time"));
     }, this.options.timeoutMs);
-    if (this.inTransaction || !this.isIdle) return end(new Error("the connection has gone on to other statements"));
+    if (this.inTransaction || !this.isIdle) {
+      for (const writer of writers) this.owed.add(writer);
+      return end(new Error("the connection has gone on to other statements"));
+    }
+    this.owed.clear();
     this.takeToken((outcome) => {
       this.sideline.free();
       end(outcome);

@@ -11,6 +11,7 @@
 import { promiseHooks } from "node:v8";
 import { current, type Scope } from "./session.js";
 import type { Tokens } from "./tokens.js";
+import { whileJobsRun } from "./woken.js";
 
 /** Whether a query has the shape that Prisma's adapter gives each of its own. */
 export function isFromPrisma({ values, rowMode, types }: { values?: unknown; rowMode?: unknown; types?: unknown }): boolean {
@@ -19,8 +20,6 @@ export function isFromPrisma({ values, rowMode, types }: { values?: unknown; row
 
 /** The method of Prisma's RequestHandler that awaits a batch in its caller's context. Minifiers keep the names of methods. */
 const PRISMA_REQUEST = "request";
-
-let watches = 0;
 
 /**
  * Delivers the result of a statement that ran in the context of `first`, and may have committed. It sorts the sessions that settle
@@ -42,15 +41,7 @@ export function deliverToWriter(deliver: () => void, first: Scope | undefined, g
       woken?.addStrictPart();
     }
   }) as () => void;
-  watches++;
-  // A tick that a promise job asks for comes after all such jobs.
-  queueMicrotask(() => {
-    process.nextTick(() => {
-      stop();
-      watches--;
-      if (writer) done(writer);
-    });
-  });
+  whileJobsRun(stop, () => writer && done(writer));
   current.run(first, deliver);
 }
 
@@ -66,10 +57,4 @@ function callerOf(running: () => void): string | null | undefined {
   for (const [name, value] of Object.entries(saved)) Reflect.set(Error, name, value);
   // Node calls several hooks through a function of its own.
   return sites.find((site) => !site.getFileName()?.startsWith("node:"))?.getFunctionName();
-}
-
-/** Does something out of any watch's sight. A session that only inherits the transaction's connection has no part in it. */
-export function unwatched(work: () => void): void {
-  if (watches > 0) process.nextTick(work);
-  else work();
 }

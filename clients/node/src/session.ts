@@ -12,6 +12,7 @@ import { isWellFormed, partsOf, Tokens } from "./tokens.js";
 export const current = new AsyncLocalStorage<Scope | undefined>();
 
 let openRequests = 0;
+let openScopes = 0;
 /** Counts what has been written or seen adrift. */
 let strays = 0;
 
@@ -34,6 +35,7 @@ export class Scope extends Tokens {
     private readonly outer?: Scope,
   ) {
     super();
+    openScopes++;
   }
 
   static ofRequest(): Scope {
@@ -55,6 +57,15 @@ export class Scope extends Tokens {
     return stray;
   }
 
+  /** How many sessions have yet to finish. */
+  static get open(): number {
+    return openScopes;
+  }
+
+  get isOpen(): boolean {
+    return !this.finished;
+  }
+
   get isAdrift(): boolean {
     return this.finished && openRequests > 0;
   }
@@ -67,6 +78,7 @@ export class Scope extends Tokens {
     if (this.finished) return;
     this.coverStrays();
     this.finished = true;
+    openScopes--;
     if (this.isRequest) openRequests--;
   }
 

@@ -8,6 +8,7 @@ import type { Client, Method } from "./driver.js";
 
 /** Ends a request to cancel that the server has not taken. */
 const CANCEL_MS = 10_000;
+const FIRST_RECANCEL_MS = 100;
 const CANCEL_REQUEST_CODE = 80877102;
 
 /** The last value that a query gave, or why it failed. */
@@ -21,10 +22,18 @@ interface Message {
 /** Whether a notice says that a commit has stopped waiting for its replicas. */
 export const cancelsWait = (notice: unknown): boolean => (notice as Message).file === "syncrep.c";
 
+interface Asked {
+  done: (outcome: Outcome) => void;
+  outcome?: Outcome;
+  refusal?: unknown;
+  /** The server has finished with it. */
+  answered?: boolean;
+}
+
 export class Sideline {
   /** The driver's calls on the socket, while the line is taken. */
   private held: (() => void)[] | undefined;
-  private asked: { done: (outcome: Outcome) => void; outcome?: Outcome; refusal?: unknown } | undefined;
+  private asked: Asked | undefined;
   private cancelling: net.Socket | undefined;
   private gated: net.Socket | undefined;
   private abandoned = false;
@@ -71,9 +80,15 @@ export class Sideline {
 
   /** Has the server cancel the query. The line stays taken until the server has acted, or it could cancel the application's next statement. */
   abandon(): void {
-    const { host, port, processID, secretKey, connection } = this.client;
     if (!this.asked || this.abandoned) return;
     this.abandoned = true;
+    this.cancel(this.asked, FIRST_RECANCEL_MS);
+  }
+
+  /** A server ignores the request if it has yet to begin the query, so this repeats it for a while. */
+  private cancel(asked: Asked, againMs: number): void {
+    if (asked.answered) return;
+    const { host, port, processID, secretKey, connection } = this.client;
     const request = Buffer.alloc(16);
     for (const [i, field] of [request.length, CANCEL_REQUEST_CODE, processID ?? 0, secretKey ?? 0].entries()) request.writeInt32BE(field, 4 * i);
     const socket = host.startsWith("/") ? net.connect(`${host}/.s.PGSQL.${port}`) : net.connect(connection.stream.remotePort ?? port, connection.stream.remoteAddress ?? host);
@@ -81,6 +96,7 @@ export class Sideline {
     socket.on("error", () => undefined); // The query then ends in its own time.
     socket.on("close", () => {
       this.cancelling = undefined;
+      if (againMs < CANCEL_MS) setTimeout(() => this.cancel(asked, 2 * againMs), againMs).unref();
       this.free();
     });
     socket.write(request);
@@ -114,7 +130,7 @@ export class Sideline {
         asked.outcome = asked.refusal = args[0] as Error;
         return true;
       case "readyForQuery":
-        this.asked = undefined;
+        [this.asked, asked.answered] = [undefined, true];
         return asked.done(asked.outcome);
       case "error":
       case "end":

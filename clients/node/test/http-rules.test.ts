@@ -64,6 +64,15 @@ test("with no session or a finished one, a read is strict while a request is ope
   assert.match((await call(url)).token, STRICT, "it has seen a recent write, which its next request must reflect");
 });
 
+test("a read that a queue runs in another open session reflects its own", { todo: "journal/lost-sessions.md" }, async (t) => {
+  const { node, cache } = await lone(t);
+  await cache.session(() => {
+    const strangers = AsyncLocalStorage.snapshot();
+    return cache.session(() => strangers(() => cache.get("t:1")), OWN);
+  });
+  assert.ok(node.asked.some(({ mode, token }) => mode === Mode.Strict || token !== ""));
+});
+
 test("a response that is ended in a stranger's session asks for strict reads", async (t) => {
   const { cache } = await lone(t);
   const url = await serve(t, behind(cache, (_, response) => outside(() => cache.session(() => response.end()))));

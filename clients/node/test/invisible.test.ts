@@ -1,11 +1,13 @@
 // No statement fails, waits without end or changes its result because it is wrapped.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import net from "node:net";
 import { after, before, test, type TestContext } from "node:test";
 import pg from "pg";
 import Cursor from "pg-cursor";
 import type { Cache } from "../src/index.js";
-import { eventually, PUT, Sandbox } from "./sandbox.js";
+import { eventually, PATIENCE_MS, PUT, Sandbox } from "./sandbox.js";
 
 const box = new Sandbox();
 let cache: Cache;
@@ -14,7 +16,6 @@ let plain: pg.Pool;
 before(async () => {
   await box.start("--shards", "1", "--nodes", "1");
   [cache, hasty, plain] = [await box.connect(), await box.connect({ timeoutMs: 100 }), box.pool()];
-  await plain.query("CREATE UNLOGGED TABLE unlogged (id int)");
 });
 after(() => box.close());
 
@@ -63,14 +64,21 @@ test("a COMMIT keeps to its query_timeout, and then commits as it would unwrappe
 });
 
 test("a transaction that logs nothing takes no ticket, which would make its commit wait for replicas", async (t) => {
-  const client = await open(t, cache);
-  // A connection gives tickets only once it has seen that commits wait.
-  await eventually("it gives tickets", async () => (await client.query<{ ok: boolean }>("SELECT freshet.prepare_watch() AS ok")).rows[0]?.ok);
-  for (const sql of ["SELECT pg_current_xact_id()", "INSERT INTO unlogged VALUES (1)"]) {
-    await cache.session(async (session) => {
+  const hasTicket = (client: pg.Client, sql: string) =>
+    cache.session(async (session) => {
       for (const text of ["BEGIN", sql, "COMMIT"]) await client.query(text);
-      assert.doesNotMatch(session.token, /f2\./, sql);
+      return session.token.includes("f2.");
     });
+  const logged = "INSERT INTO uncached DEFAULT VALUES";
+  assert.equal(await hasTicket(await open(t, cache), "SELECT pg_current_xact_id()"), false);
+  for (const kind of ["TEMP", "UNLOGGED"]) {
+    const client = await open(t, cache);
+    const create = () => client.query(`CREATE ${kind} TABLE fleeting (id int)`);
+    if (kind === "UNLOGGED") await create();
+    await eventually("the connection gives tickets", () => hasTicket(client, logged));
+    if (kind === "TEMP") await create();
+    assert.equal(await hasTicket(client, "INSERT INTO fleeting VALUES (1)"), false, kind);
+    await client.query("DROP TABLE fleeting");
   }
 });
 
@@ -88,6 +96,23 @@ test("a token that comes too late is cancelled, and never the statement after it
     await eventually("the next statement has run", () => slept);
   }
   assert.deepEqual(notices, []);
+});
+
+test("a token is cancelled though the server begins it only after the first request to", async (t) => {
+  const client = await open(t, hasty);
+  await hasty.session(() => client.query("SELECT version()"));
+  await client.query("DISCARD PLANS");
+  const obstacle = await open(t, undefined);
+  await obstacle.query("BEGIN; LOCK freshet.shard");
+  const { stream } = client.connection;
+  client.connection.prependOnceListener("readyForQuery", () => stream.cork());
+  const dials = t.mock.method(net, "connect");
+  await hasty.session(() => client.query("SELECT version()"));
+  await once(dials.mock.calls.at(-1)?.result as net.Socket, "close");
+  stream.uncork();
+  let answered = false;
+  void client.query("SELECT 1").then(() => (answered = true));
+  await eventually("the next statement has run", () => answered);
 });
 
 test("a pool leaves no backend behind with a token's query, and gives its next user none", async (t) => {
@@ -151,7 +176,8 @@ async function play(t: TestContext, seed: number, wrapper: Cache | undefined): P
     const values = text.includes("$1") ? [below(4)] : [];
     const way = below(6);
     if (way === 0) return new Promise((done) => client.query(text, values, (error, result) => done(error ? String(error) : brief(result))));
-    if (way === 1 && !pipeline && /^(INSERT|SELECT)/.test(text)) return client.query(new Cursor(text, values)).read(1000).catch(String);
+    // A cursor whose commit fails sends a second Sync, which puts even a plain client out of step.
+    if (way === 1 && !pipeline && /^(INSERT|SELECT)/.test(text) && !text.includes("(code)")) return client.query(new Cursor(text, values)).read(1000).catch(String);
     return client.query(way === 2 && values.length > 0 ? { name: `s${index}`, text, values } : { text, values }).then(brief, String);
   };
   for (let step = 0; step < 100; step++) outcomes.push(await Promise.all(Array.from({ length: below(4) === 0 ? 3 : 1 }, send)));
@@ -162,7 +188,7 @@ async function play(t: TestContext, seed: number, wrapper: Cache | undefined): P
 }
 
 for (let seed = 1; seed <= Number(process.env.FRESHET_SEEDS ?? 4); seed++) {
-  test(`a wrapped and a plain client give the same results, errors, notices and commits, with seed ${seed}`, async (t) => {
+  test(`a wrapped and a plain client give the same results, errors, notices and commits, with seed ${seed}`, { timeout: 2 * PATIENCE_MS }, async (t) => {
     assert.deepEqual(await cache.session(() => play(t, seed, cache)), await play(t, seed, undefined));
   });
 }

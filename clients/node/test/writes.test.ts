@@ -156,6 +156,12 @@ test("a token whose own wait for a replica is cancelled is not used", async () =
 
 const withoutTokens: Record<string, (id: number) => Promise<unknown>> = {
   "a procedure that commits and then fails": (id) => assert.rejects(pool.query(`CALL put_and_fail(${id}, 'new')`), /too late/),
+  "a role that may not take tokens": async (id) => {
+    await plain.query("CREATE ROLE writer; GRANT ALL ON trips TO writer; REVOKE EXECUTE ON FUNCTION freshet.token FROM PUBLIC");
+    await cache.wrap(box.pool({ options: "-c role=writer" })).query(update(id));
+  },
+};
+const withLateTokens: Record<string, (id: number) => Promise<unknown>> = {
   "COMMIT AND CHAIN": (id) => onClient("BEGIN", update(id), "COMMIT AND CHAIN", "SELECT 1", "ROLLBACK"),
   "a statement that has a transaction queued behind it": async (id) => {
     const client = await pool.connect();
@@ -172,12 +178,23 @@ const withoutTokens: Record<string, (id: number) => Promise<unknown>> = {
     await client.query("SELECT 1");
     client.release();
   },
-  "a role that may not take tokens": async (id) => {
-    await plain.query("CREATE ROLE writer; GRANT ALL ON trips TO writer; REVOKE EXECUTE ON FUNCTION freshet.token FROM PUBLIC");
-    await cache.wrap(box.pool({ options: "-c role=writer" })).query(update(id));
-  },
 };
 for (const [name, write] of Object.entries(withoutTokens)) test(`a session reads strictly after ${name}`, () => seesItsWrite(STRICT, write));
+for (const [name, write] of Object.entries(withLateTokens)) {
+  test(`a session reads strictly, and has a token by which it would hear of a loss, after ${name}`, () => seesItsWrite(/^f1\.65535\.[^,]*,f1\.0\.[^,]*$/, write));
+}
+
+test("a session sees a write that a queue ran in another open session", async () => {
+  let finish = (): unknown => undefined;
+  const strangers = await new Promise<typeof outside>((opened) => void cache.session(() => new Promise((done) => (opened(AsyncLocalStorage.snapshot()), (finish = () => done(0))))));
+  await seesItsWrite(STRICT, (id) => strangers(() => pool.query(update(id))).then()).finally(finish);
+});
+
+test("a session sees a write that a view makes", { todo: "journal/bugs/uescape-call.md" }, async () => {
+  const id = await cachedTrip();
+  await plain.query(`CREATE VIEW writing AS SELECT put(${id}, 'new')::text`);
+  assert.notEqual(await cache.session(async (session) => (await pool.query("SELECT * FROM writing"), session.token)), "");
+});
 
 for (const [name, fault] of Object.entries({ dies: (stream: { destroy(): void }) => stream.destroy(), hangs: (stream: { pause(): void }) => stream.pause() })) {
   test(`a write succeeds though its connection ${name} before the token comes`, async () => {
@@ -314,7 +331,7 @@ for (const [name, write] of Object.entries({ ...batches, update: (id: number) =>
 }
 
 test("a session sees a Prisma batch that ran in no session's context", () =>
-  seesItsWrite(STRICT, (id) => Promise.all([outside(() => prisma.trip.findUnique({ where: { id } }).then()), prisma.$transaction([prisma.trip.update(viaPrisma(id))])])));
+  seesItsWrite(REAL, (id) => Promise.all([outside(() => prisma.trip.findUnique({ where: { id } }).then()), prisma.$transaction([prisma.trip.update(viaPrisma(id))])])));
 
 test("a session whose statement failed in the driver gets no token of the connection's next user", async () => {
   const single = cache.wrap(box.pool({ max: 1 }));
