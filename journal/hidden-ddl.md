@@ -21,7 +21,7 @@ None of the rejected ones was built, so they have no figures.
 | While | Then |
 | --- | --- |
 | A replica may show a commit: there are several members, or were 6 s ago, or a writer from that time or from before the keeper's start may be committing | The feed waits for a replica or a look at the locks. |
-| A feed may pass DDL: there is one member, or was 2 s ago | Fills come from the primary, and count only if the next probe shows their catalog. A position leaves tokens 2 s after a look at the locks. |
+| A feed may pass DDL: there is one member, or was 2 s ago | Fills come from the primary, and count only if the next probe shows their catalog. A position leaves tokens 2 s after a look at the locks. A replica's stream [waits until the primary shows each commit](bugs/R903.md). |
 
 Both hold for a few seconds after a change of the list.
 

@@ -53,6 +53,7 @@ type Stream interface {
 
 	Facts() protocol.Facts
 	Shown(member int, table string) wal.LSN
+	MissesWriters(member int) bool
 	ShownOfKey(member int, key string, shown wal.LSN) (wal.LSN, proof.Proof)
 	Reached(lsn wal.LSN) proof.Proof
 	RecordEnd(upper wal.LSN, member int, at clock.Instant) wal.LSN

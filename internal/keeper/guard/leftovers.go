@@ -9,7 +9,9 @@ import (
 
 // AsksForShown reports whether nothing but a look at a primary's locks can lead to a fill.
 func (gd *Guard) AsksForShown(now clock.Instant, member int) bool {
-	if len(gd.config.Spec.Members) == 1 {
+	if gd.stream.MissesWriters(member) {
+		return true
+	} else if len(gd.config.Spec.Members) == 1 {
 		return gd.prober.Leftovers().Any()
 	}
 	streamless := !gd.stream.Open() && !gd.prober.AnyReplica(now, gd.prober.ReplicaCurrent)

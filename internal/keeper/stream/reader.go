@@ -68,6 +68,8 @@ type Reader struct {
 	borrowed bool
 	// received is what proof.Ledger.Received was when the stream's primary was last probed.
 	received wal.LSN
+	// besideLone says that the last validation, of a replica's stream, went by primaryShows too.
+	besideLone bool
 
 	stream    stream
 	log       Log

@@ -1,6 +1,8 @@
 package stream
 
 import (
+	"slices"
+
 	"github.com/freshet/freshet/internal/keeper/proof"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
@@ -17,13 +19,29 @@ func (rd *Reader) Shown(member int, table string) wal.LSN {
 	if !m.Primary {
 		return m.Replayed
 	}
-	if _, validated := rd.validatingSample(); validated && rd.stream.member == member {
+	if source, validated := rd.validatingSample(); validated && rd.stream.member == member && namesWriters(source, table) {
 		return rd.log.Checked
 	}
 	if factsOf(m).Version() != rd.facts.Version() || rd.replicaShowsNewerFacts() {
 		return 0
 	}
 	return m.Shown[table]
+}
+
+// namesWriters reports whether a primary's stream has every commit to a table that the primary may yet hide.
+// That a replica has seen the table's old writers end says nothing of the primary:
+//
+//  1. A transaction writes to the table before it is published. Its commit is flushed, and stalls.
+//  2. The stream has no record of it to wait for, and is validated past it. A fill reads the replaced row.
+//  3. The commit shows. The table's floor is the fill's own position, which spares the row.
+func namesWriters(primary *proof.Member, table string) bool {
+	return !slices.Contains(primary.Straddled, table) || flaw.On(flaw.HiddenStraddle)
+}
+
+// MissesWriters reports whether the stream is from a primary, and cannot say how far that shows some table.
+func (rd *Reader) MissesWriters(member int) bool {
+	m := rd.ledger.Member(member)
+	return rd.stream.state == open && rd.stream.member == member && m.Primary && len(m.Straddled) > 0
 }
 
 // ShownOfKey is Shown for one key, with the proof that it reaches, while no replica receives the primary's log. A scout

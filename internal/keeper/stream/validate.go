@@ -37,6 +37,7 @@ func (rd *Reader) validate(now clock.Instant) {
 			}
 		}
 	}
+	rd.besideLone = !source.Primary && rd.prober.FeedMayPassDDL(now) && !flaw.On(flaw.AheadOfLone)
 	if limit >= l.Base {
 		// A primary also streams a commit a moment before queries can see it. Waiting until the probe's
 		// snapshot sees it means that any later fill from the primary has every commit up to checked.
@@ -47,7 +48,7 @@ func (rd *Reader) validate(now clock.Instant) {
 				r.Commit = r.KeysOnly()
 				r.MayAlter, r.stripped = true, true
 			}
-			return source.Primary && !source.Snapshot.Shows(r.XID) && !flaw.On(flaw.Visibility) ||
+			return source.Primary && !source.Snapshot.Shows(r.XID) && !flaw.On(flaw.Visibility) || rd.besideLone && !rd.primaryShows(r) ||
 				(!source.Primary || !flaw.On(flaw.Durability)) && rd.awaitsSecurity(now, r)
 		})
 	}
@@ -65,6 +66,13 @@ func (rd *Reader) validate(now clock.Instant) {
 	if reached.At > rd.proven.At {
 		rd.proven = reached
 	}
+}
+
+// primaryShows reports whether the primary has been seen to show a commit. A replica's stream waits for that while another
+// keeper may still take the primary to be alone, since that one counts its fills as fresher than anything a session has read.
+func (rd *Reader) primaryShows(r *Record) bool {
+	i := rd.ledger.Leadership.Primary()
+	return i >= 0 && rd.ledger.Member(i).Held >= r.End && rd.ledger.Member(i).Snapshot.Shows(r.XID)
 }
 
 // AsksForDDL is called once for each probe, and reports whether the replicas are too late for validate to wait for, or are members no more.
@@ -135,7 +143,8 @@ func (rd *Reader) ValidationNeeds(member int) bool {
 	secures := rd.ledger.Durability.Awaited(member) && rd.ledger.Durability.Secure() < rd.log.Head && !rd.ledger.Durability.Suffices(rd.stream.member)
 	awaitsReplay := rd.FromPrimary() && rd.ledger.Continuity.Replayed() < rd.log.Head
 	owns := rd.ledger.Leadership.IsPrimary(member) && rd.ledger.Continuity.Owned() < min(rd.log.Head, rd.ledger.Member(rd.stream.member).Replayed)
-	return member == rd.stream.member || secures || awaitsReplay || owns
+	shows := rd.besideLone && rd.ledger.Leadership.IsPrimary(member)
+	return member == rd.stream.member || secures || awaitsReplay || owns || shows
 }
 
 // HoldsOlderCommits reports whether commits that the source had at its last answer are still not validated.

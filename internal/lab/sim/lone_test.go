@@ -79,6 +79,35 @@ func movingToALateStandby(hidden bool) Scenario {
 	}}
 }
 
+// stallingAStraddler has a write from before its table was published show long after its flush, with no other write after it.
+func stallingAStraddler(kind pgmodel.Kind) Scenario {
+	return Scenario{"a commit that the stream lacks stalls", reading(kind), func(w *World) {
+		shard := w.store.Shards[0]
+		w.pass(second)
+		w.setup.Writes = 0
+		w.pass(100 * ms)
+		open := shard.Primary.Begin()
+		if open == nil {
+			return
+		}
+		for !shard.Primary.Straddled() {
+			w.rewriteTable(shard, false)
+			w.pass(100 * ms)
+		}
+		w.pass(second)
+		c := virtual.Pick(w.Loop, w.clients...)
+		open.CommitAndStall(w.store.Keys, 1500*ms, func(receipt pgmodel.Receipt) { c.committed(receipt, false) })
+		if kind != pgmodel.Solo {
+			// The replicas are seen to show it, and then only the primary is left to read.
+			w.pass(500 * ms)
+			w.cutFromMembers(w.nodes, shard.Members[1:], 3*second)
+		}
+		w.pass(4 * second)
+		w.setup.Writes = 0.05
+		w.pass(second)
+	}}
+}
+
 var (
 	backwards     = []check.Promise{check.ReadYourWrites, check.StrictReads}
 	tornOrBack    = append([]check.Promise{check.Snapshots, check.CausalReads}, backwards...)
@@ -110,6 +139,18 @@ var (
 			w.pass(7 * second)
 			w.migrateWhileListsDiffer(shard, listAll(shard))
 		}}},
+		{rule: flaw.AheadOfLone, breaks: tornOrBack, Scenario: Scenario{"commits stall while one keeper has yet to hear of the first replicas", evicting(pgmodel.Async), func(w *World) {
+			shard := w.store.Shards[0]
+			w.insist(shard, listAlone(shard), func() {})
+			w.pass(10 * second)
+			slow := w.keeper(1)
+			slow.watchDelay = virtual.Pick(w.Loop, 0, 2*second)
+			w.insist(shard, listAll(shard), func() { slow.watchDelay = 0 })
+			w.pass(second)
+			w.delay("showing", &shard.ShowDelay, 600*ms, 4*second)
+			w.pass(5 * second)
+		}}},
+		{rule: flaw.HiddenStraddle, breaks: stale, Scenario: stallingAStraddler(pgmodel.Solo)},
 		{rule: flaw.UnseenStandby, breaks: ownWrites, Scenario: movingToALateStandby(false)},
 	}
 )
@@ -119,6 +160,11 @@ func TestHistoriesOfALonePrimary(t *testing.T) {
 	for _, h := range loneHistories {
 		t.Run(h.Name, func(t *testing.T) { keepsPromises(t, h.Scenario, 12) })
 	}
+}
+
+func TestAPrimaryIsNotTakenToShowAnUnstreamedCommitThatItsReplicasDo(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, stallingAStraddler(pgmodel.Async), 12)
 }
 
 func TestAFailoverToAStandbyThatThePrimaryNeverShowedIsReported(t *testing.T) {

@@ -3,6 +3,7 @@ package pgmodel
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/freshet/freshet/internal/model/origin"
 )
@@ -31,6 +32,12 @@ func (m *Member) Begin() *Transaction {
 
 // Commit is Write for the open transaction, and reports whether that is over. It ends with its server.
 func (t *Transaction) Commit(keys []*Key, done func(Receipt)) bool {
+	return t.CommitAndStall(keys, 0, done)
+}
+
+// CommitAndStall is Commit, by a backend that stops for a while between the flush and showing it.
+// If it stalls, it has written nothing since the table was published, and so streams have no record of it.
+func (t *Transaction) CommitAndStall(keys []*Key, stall time.Duration, done func(Receipt)) bool {
 	m := t.member
 	if gone := m.run != t.run; gone || !m.writable() || m.blocked(nil) {
 		return gone
@@ -39,7 +46,8 @@ func (t *Transaction) Commit(keys []*Key, done func(Receipt)) bool {
 	r.ends, r.XID = t, t.xid
 	was, now := t.catalog.Tables[0].Version, m.tip().after.catalog.Tables[0].Version
 	r.unpublished, r.mislabelled = was.Publication != now.Publication, was.Shape != now.Shape
-	m.commit(r, done)
+	r.unstreamed = r.unpublished && stall > 0
+	m.commitAndStall(r, stall, done)
 	return true
 }
 

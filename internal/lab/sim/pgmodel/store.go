@@ -137,6 +137,8 @@ type Record struct {
 	ends    *Transaction
 	// The stream lacks the changes of an unpublished commit, and has wrong rows for a mislabelled one.
 	unpublished, mislabelled bool
+	// unstreamed says that it lacks the commit itself too.
+	unstreamed bool
 	// beside is the catalog that the stream decodes it under, if it is of a table that a waiting commit's DDL leaves alone.
 	beside *origin.Catalog
 	// moved says that it changes the ownership of a bucket.

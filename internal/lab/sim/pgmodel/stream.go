@@ -106,7 +106,7 @@ func (m *Member) decode() {
 		}
 		var commits []origin.Commit
 		for _, r := range m.log[s.next:m.replayed] {
-			if !r.Empty() {
+			if !r.Empty() && !r.unstreamed {
 				commits = append(commits, r.streamed())
 			}
 		}
