@@ -208,6 +208,8 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [TO6](TO6.md): A new primary key routed a table by another column
 - [torn-seed](torn-seed.md): A snapshot was torn by a migration just after a shard's last replica was unlisted
 - [V805](V805.md): A migration that stalled on a lone primary tore a snapshot
+- [R903](R903.md): Listing a shard's first replica took a session back
+- [R904](R904.md): A stalled commit to a newly published table left its replaced row cached
 - [V812](V812.md): A migration that stalled on a lone primary took a session back
 - [TQ2](TQ2.md): A new standby was taken for a member that was down
 - [TQ6](TQ6.md): A standby that was cut off after a segment switch was not noticed
@@ -752,7 +754,9 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [P11](P11.md): A join while etcd was split stopped reads
 - [P202](P202.md): A quorum of two served no miss once a member was lost
 - [P203](P203.md): With its only synchronous replica down, a shard serves no miss (open without scouts)
-- [guard-without-scout](guard-without-scout.md): Just after a pair loses its replica, a keeper that cannot fill may become the guard (open)
+- [guard-without-scout](guard-without-scout.md): Just after a pair loses its replica, a keeper that cannot fill may become the guard
+- [R901](R901.md): A quorum refused all misses once a commit had waited for 20 s
+- [R902](R902.md): After a pair had lost its replica, a scout's restart refused all misses
 - [P208](P208.md): An old primary that merely started again stopped all reads
 - [passing-disk-error](passing-disk-error.md): A passing error deleted saved rows
 - [pending-list](pending-list.md): A quorum was believed before commits waited for it

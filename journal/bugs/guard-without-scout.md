@@ -1,4 +1,4 @@
-# guard-without-scout: Just after a pair loses its replica, a keeper that cannot fill may become the guard (open)
+# guard-without-scout: Just after a pair loses its replica, a keeper that cannot fill may become the guard
 
 ## Found by
 `TestMissesGoOnAtOnceWhenTheOnlyReplicaIsLostWithNoCommitWaiting`, under `scripts/with-stalls`.
@@ -20,11 +20,10 @@ We had each keeper log its shares, stream and scout four times a second. One clu
 6. After `unvalidatedLimit`, 10 s, the other keeper closes its stream. The nodes now have a gap, the first keeper opens a scout too, and misses go on.
 
 ## Fix
-None yet. A keeper with no place to start a scout could give up its shares while no replica receives the log, or take the place from the nodes' position.
-Both change who guards or what a scout vouches for during failovers too, so they need the simulator's full search.
+A keeper with no log starts a scout from its own last positions: see [R902](R902.md). Giving up its shares instead was not tried.
 
 ## Cost
-Misses and strict reads of keys that are not in memory are refused for up to about 13 s after the replica's loss, if both keepers stall in that time. We did not try 0.5, which has the scout's fills too.
+See there.
 
 ## Test
-None fails by itself. The test above makes another try when a stall of the machine precedes a refusal.
+`TestMissesGoOnWhenAKeeperThatLostItsStreamTakesTheShares`, in the simulator, served none of 510 misses before, and 488 after. The frozen clusters were not run again.

@@ -1,11 +1,13 @@
 package stream
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // Around a failover, one member may have log that the stream's source is not going to get for seconds.
@@ -26,6 +28,8 @@ type memberAhead struct {
 	run    origin.ServerTime
 	// probed is when it was last asked, and still had the facts. A later move of buckets changes no key.
 	probed clock.Instant
+	// caughtUp is when the scout's word began to count.
+	caughtUp clock.Instant
 }
 
 // furthestAhead returns the member that has log which no stream can reach, or -1.
@@ -35,7 +39,7 @@ func (rd *Reader) furthestAhead(now clock.Instant) int {
 		return -1
 	}
 	if primary := rd.ledger.Leadership.Primary(); primary >= 0 && rd.prober.Answering(now, primary) {
-		if (rd.unreceived() || rd.lateAlone()) && rd.speaksForScout(primary) && rd.continuesStream(primary) {
+		if (rd.unreceived() || rd.lateAlone()) && rd.speaksForScout(primary) && rd.continuesFrom(primary, rd.reachedByNodes().After) {
 			return primary
 		}
 		return -1
@@ -64,12 +68,11 @@ func (rd *Reader) lateAlone() bool {
 	return rd.stream.state == open && rd.log.Ready() && rd.proven.At != 0 && rd.ledger.Newest().At.Sub(rd.proven.At) > scoutLag
 }
 
-// continuesStream reports whether the primary's log is known to go on from the stream's. It need not:
+// continuesFrom reports whether the primary's log is known to go on from a position of the stream's. It need not:
 //
 //  1. The primary's machine alone is rolled back, and writes as much again. The replicas are stuck with the lost log.
 //  2. A scout on the primary goes on from the stream's position, and does not name the keys in which the two logs differ.
-func (rd *Reader) continuesStream(primary int) bool {
-	reached := rd.reachedByNodes().After
+func (rd *Reader) continuesFrom(primary int, reached wal.LSN) bool {
 	return reached <= rd.ledger.Leadership.History().Began() || reached >= rd.members[primary].firstHeld
 }
 
@@ -82,6 +85,20 @@ func (rd *Reader) reachedByNodes() origin.Restart {
 		return origin.Restart{From: restart.From, After: rd.log.Checked}
 	}
 	return origin.Restart{}
+}
+
+// aheadStart says where a scout on a member must start, or is zero if that is not known. Once the keeper has no log, its fills need
+// one on the primary from what it has itself seen a replica hold and the primary show. The other keeper may have taken the nodes further, or still feed them.
+func (rd *Reader) aheadStart(member int) origin.Restart {
+	start, own := rd.reachedByNodes(), rd.gaps.restart
+	if rd.log.Ready() || !rd.ledger.Member(member).Primary || own.From == 0 || rd.gaps.booted != rd.ledger.Incarnation().Booted {
+		return start
+	}
+	own.After = max(own.After, min(rd.ledger.Continuity.Received(), rd.showing.through))
+	if (start.From == 0 || own.After < start.After) && rd.continuesFrom(member, own.After) {
+		return own
+	}
+	return start
 }
 
 // bridging reports whether the scout is closing a gap in front of the log. Nodes that have the gap could not use
@@ -97,7 +114,7 @@ func (rd *Reader) scoutAhead(now clock.Instant) bool {
 		if member < 0 || now < s.retryAt || rd.bridging() {
 			return false
 		}
-		from := rd.reachedByNodes()
+		from := rd.aheadStart(member)
 		if from.From == 0 {
 			return false
 		}
@@ -121,7 +138,11 @@ func (rd *Reader) scoutAhead(now clock.Instant) bool {
 		return false
 	}
 	if reached := min(s.log.Head, m.Replayed); reached >= s.described {
-		s.log.Checked, s.ahead.probed = reached, m.Sent
+		s.log.Checked, s.ahead.probed, s.ahead.caughtUp = reached, m.Sent, cmp.Or(s.ahead.caughtUp, now)
+		// One that fails at the same record each time never gets here, and its pauses go on growing.
+		if now.Sub(s.ahead.caughtUp) >= aheadLinger {
+			s.pause = 0
+		}
 	}
 	return true
 }

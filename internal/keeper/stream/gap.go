@@ -19,6 +19,8 @@ import (
 type gaps struct {
 	// restart is the latest of any slot, on the present history. offered is the latest from which a scout can reach a landmark.
 	restart, offered origin.Restart
+	// booted names the primary's incarnation when restart was noted.
+	booted origin.ServerTime
 	// failedUnder is the stream under which the last scout for a gap failed, if it did.
 	failedUnder ID
 	// logReadable says that the last survey could read the physical WAL, as a scout must.
@@ -38,7 +40,7 @@ type Gap struct {
 // noteRestart keeps the latest restart point of any slot, once the log has been validated that far.
 func (rd *Reader) noteRestart(r origin.Restart) {
 	if r.From != 0 && r.After > rd.gaps.restart.After && r.After <= rd.log.Checked {
-		rd.gaps.restart = r
+		rd.gaps.restart, rd.gaps.booted = r, rd.ledger.Incarnation().Booted
 	}
 }
 

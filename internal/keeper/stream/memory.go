@@ -51,9 +51,10 @@ func (rd *Reader) Choked() bool {
 // told their keys, and loses those entries only. Where the keys go too, it loses all.
 func (rd *Reader) trimLog(now clock.Instant) {
 	l, room := &rd.log, rd.room(LogBytes)-rd.scout.log.bytes
+	needed := rd.unchangedFrom()
 	l.dropWhile(func(r *Record) bool {
 		age := now.Sub(r.arrived)
-		return r.End <= l.Checked && (age >= logAge || age >= feedAge && l.bytes-l.rowBytes > room/2)
+		return r.End <= l.Checked && (age >= logAge && r.End <= needed || age >= feedAge && l.bytes-l.rowBytes > room/2)
 	})
 	l.shedRows(room)
 	l.dropWhile(func(r *Record) bool { return r.End <= l.Checked && rd.overfull() })

@@ -84,6 +84,15 @@ func (rd *Reader) CertainRecords() (end wal.LSN) {
 	return end
 }
 
+// unchangedFrom is the earliest position that a quorum's fills give UnchangedSince. The commits past it may wait for
+// a lost replica for any time, and no key could be filled once the log had forgotten one.
+func (rd *Reader) unchangedFrom() wal.LSN {
+	if d := &rd.ledger.Durability; d.Secures() {
+		return min(d.Secure(), d.Certain())
+	}
+	return wal.Never
+}
+
 // UnchangedSince reports whether a key was the same at a position as at one that no failover can take back.
 func (rd *Reader) UnchangedSince(secure wal.LSN, key string, at wal.LSN) bool {
 	l := &rd.log

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
+	"github.com/freshet/freshet/internal/model/clock"
 )
 
 func TestMissesGoOnWhileNoReplicaReceivesTheLog(t *testing.T) {
@@ -61,4 +63,122 @@ func TestMissesGoOnWhileNoReplicaReceivesTheLog(t *testing.T) {
 			}
 		})
 	}
+}
+
+// steadilyScouted has steady scouts, and an origin limit that is never in the way.
+func steadilyScouted(kind pgmodel.Kind) func(*virtual.Loop) Setup {
+	return func(l *virtual.Loop) Setup {
+		setup := busy(kind)(l)
+		setup.Keys, setup.Writes, setup.OriginLimit, setup.SteadyScouts = 48, 0.2, 1000, true
+		return setup
+	}
+}
+
+// endScouts breaks the connection of every keeper's scout.
+func (w *World) endScouts() {
+	for _, n := range w.nodes {
+		for _, r := range n.process.runners {
+			r.handle(func(now clock.Instant) { r.keeper.ScoutEnded(now, r.scout) })
+		}
+	}
+}
+
+// missesGoOnAfter plays a fault that lasts for 4 to 8 s more, and leaves the clients quiet. Most misses must be served meanwhile.
+// The primary may then die, so that a row which should not have been served is taken back.
+func missesGoOnAfter(t *testing.T, kind pgmodel.Kind, fault func(*World)) {
+	t.Helper()
+	var reads, served atomic.Int64
+	keepsPromises(t, Scenario{t.Name(), steadilyScouted(kind), func(w *World) {
+		shard, primary, _, _ := w.firstShard()
+		w.pass(2 * second)
+		if fault(w); w.Chance(0.5) {
+			primary.CancelWaits()
+		}
+		w.bypass(0)
+		w.readAround(nil, cache.Bounded, 60*ms, 3*second, func(_ *request, answer cache.Answer) {
+			if reads.Add(1); answer.Status != cache.Refused {
+				served.Add(1)
+			}
+		})
+		w.pass(4 * second)
+		w.bypass()
+		w.rouseClients()
+		if w.pass(3 * second); w.Chance(0.5) {
+			w.crashMember(primary, 4*second)
+			w.failOver(shard, true, 1200*ms, second)
+		}
+		w.pass(3 * second)
+	}}, 8)
+	// The rest are of keys that the last commits have changed.
+	if t.Logf("%d of %d reads were served", served.Load(), reads.Load()); served.Load() < reads.Load()*2/3 {
+		t.Error("that is too few")
+	}
+}
+
+func TestMissesGoOnWhileACommitWaitsForLongerThanTheLogIsKept(t *testing.T) {
+	t.Parallel()
+	missesGoOnAfter(t, pgmodel.Quorum, func(w *World) {
+		shard, _, a, b := w.firstShard()
+		lost := a
+		if len(a.Streams()) > 0 {
+			lost = b
+		}
+		w.awaitOnly(lost)
+		w.crashMember(lost, 29*second)
+		w.After(30*second, shard.NameMembers)
+		w.pass(200 * ms)
+		w.quiet = true
+		w.pass(24 * second)
+	})
+}
+
+func TestMissesGoOnAfterAKeeperThatSawLessOfTheReplicasRestartsItsScout(t *testing.T) {
+	t.Parallel()
+	missesGoOnAfter(t, pgmodel.Undeclared, func(w *World) {
+		shard, primary, a, b := w.firstShard()
+		w.cutFromMembers([]*node{w.keeper(1)}, shard.Members[1:], second)
+		w.pass(50 * ms)
+		w.quiet = true
+		primary.Write(w.store.Keys[:1], func(pgmodel.Receipt) {})
+		w.pass(300 * ms)
+		w.crashMember(a, 24*second)
+		w.crashMember(b, 24*second)
+		primary.Write(w.store.Keys[1:2], func(pgmodel.Receipt) {})
+		w.pass(14 * second)
+		w.endScouts()
+		w.pass(2 * second)
+	})
+}
+
+func TestScoutsThatHaveWorkedForLongAreReplacedAtOnce(t *testing.T) {
+	t.Parallel()
+	missesGoOnAfter(t, pgmodel.Undeclared, func(w *World) {
+		_, _, a, b := w.firstShard()
+		const ends, gap = 7, 6 * second
+		w.separateMember(a, ends*gap+9*second)
+		w.separateMember(b, ends*gap+9*second)
+		w.pass(20 * ms)
+		w.quiet = true
+		for range ends {
+			w.pass(gap)
+			w.endScouts()
+		}
+		w.pass(second)
+	})
+}
+
+func TestMissesGoOnWhenAKeeperThatLostItsStreamTakesTheShares(t *testing.T) {
+	t.Parallel()
+	missesGoOnAfter(t, pgmodel.Undeclared, func(w *World) {
+		_, primary, a, b := w.firstShard()
+		w.quiet = true
+		w.pass(300 * ms)
+		w.crashMember(a, 10*second)
+		w.crashMember(b, 10*second)
+		primary.Write(w.store.Keys[:1], func(pgmodel.Receipt) {})
+		w.pass(1500 * ms)
+		primary.Locks.ReleaseAll()
+		w.cutFromMembers([]*node{w.keeper(1)}, []*pgmodel.Member{primary}, 600*ms)
+		w.pass(1500 * ms)
+	})
 }
