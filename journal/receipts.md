@@ -9,8 +9,8 @@ optional, were overwritten by the next move, and were dropped by a split. Four t
 Each shard keeps the receipts that it has given and taken. Package `trail` starts at a bucket's owner and walks back: from a take to the release with the same receipt, and from that release to the same shard's take before it.
 The releases on that trail are *carried*. A token from before any other release is lost for the bucket's keys. No sign of trouble is needed, only the absence of proof.
 
-- A shard that seizes back a bucket which it released has its own rows, so the trail goes on through that release.
-- A repeated take keeps no receipt, since it compares nothing. Otherwise it would vouch for the second release.
+- A shard that seizes back a bucket which it released compares its rows with that release's. The trail goes on through it only [if they are equal](bugs/O901.md).
+- An unchecked take of buckets that the shard has already keeps no receipt. Otherwise it would vouch for the second release. A checked one [compares the rows](bugs/O903.md).
 - The verdict is worked out from the shards' facts each time, and is not stored. A stored one would make a stale fact's mistake permanent.
 - If the trail ends at a take whose release nobody shows, the token's read waits until every shard has answered. Other reads of the bucket go on.
 - Package `rollout` follows the same trail from the primaries' answers, so a query with no node is told too.

@@ -21,7 +21,7 @@ At repeatable read, a job attached a partition that had a row of a released buck
 | A write after `DROP TRIGGER` | Nothing | The table gets a bar |
 | `DROP TRIGGER` commits during the release's drain | Nothing | The release looks again, and fails |
 | With no event triggers: an attach, or a load with triggers disabled | Nothing until `freshet.publish()` | A mover's writes to released buckets fail until then |
-| With no event triggers: a swap | Nothing until `freshet.publish()` | [Still so](unseen-swap.md) |
+| With no event triggers: a swap | Nothing until `freshet.publish()` | [Step 7 checks for it](unseen-swap.md) |
 
 Rows that leave need no rule. Before the release they change the receipt, and after it they are leftovers.
 

@@ -58,3 +58,20 @@ func TestAMoveThatIsAbandonedLosesNothing(t *testing.T) {
 	c.follows("trips:5", tripRow(5, 1))
 	c.reads(c.resume(token).Get, "trips:1", tripRow(1, 1))
 }
+
+func TestAFormerOwnerThatSeizesABucketWithOlderRowsReportsItsOwnWrites(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, nodes: 1, settings: fourBuckets})
+	home, lost := c.shards[0], c.shards[1]
+	loser, kept := c.tokenOf(home.Primary(), 4, 1), c.tokenOf(home.Primary(), 2, 1)
+	lost.asMover("UPDATE trips SET rev = 1 WHERE id = 4")
+	lost.exec(home.release("{0}"))
+	c.remembers(0, origin.Tenure{Shard: 1, Epoch: 3})
+	lost.Primary().Kill()
+	home.asMover("UPDATE trips SET rev = 0 WHERE id = 4") // as from a backup
+	home.exec("SELECT freshet.seize('{0}', 3), freshet.confirm()")
+	c.follows("trips:4", tripRow(4, 0))
+	c.isToldOnce(loser, "trips:4", tripRow(4, 0))
+	c.reads(c.resume(kept).Get, "trips:2", tripRow(2, 1))
+	c.reads(c.resume(c.tokenOf(home.Primary(), 4, 2)).Get, "trips:4", tripRow(4, 2))
+}

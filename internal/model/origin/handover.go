@@ -16,6 +16,7 @@ type Handover struct {
 type Receipt uint64
 
 // Blank stands for the receipt of a move under set-up format 5 or older, which kept none. It matches no other.
+// A shard also records a blank take just after its own release, if it seizes the bucket back with other rows.
 const Blank Receipt = 0
 
 // MaxHandovers is how many a shard keeps for one bucket. A new one then replaces the oldest.

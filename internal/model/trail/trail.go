@@ -99,7 +99,7 @@ func (w *walk) follow(book Book, before keyspace.Epoch) {
 	}
 	epoch := w.lines[last].Epoch
 	if !w.lines[last].Taken {
-		w.carry(release{book, epoch}) // The shard has seized back its own rows.
+		w.carry(release{book, epoch}) // The shard has seized back its own rows. With other rows, it would have recorded a blank take.
 		return
 	}
 	founded := false

@@ -109,3 +109,16 @@ BEGIN
   PERFORM set_config('freshet.rows_seen', occasion, true);
 END
 $$;
+
+-- A table that is renamed into place, or made to inherit from one, has no trigger to call that. So the deletion names this in its WHERE, with tableoid.
+CREATE OR REPLACE FUNCTION freshet.may_delete(part oid) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT freshet.has_triggers(part, '%bucket%') THEN
+    RAISE '% lacks Freshet''s test of buckets, so it may have rows of a released bucket that are on no other shard; first run SELECT freshet.publish()', part::regclass
+      USING ERRCODE = 'object_not_in_prerequisite_state', HINT = 'If that finds such rows, see that the bucket''s owner has them, and run it again after SET freshet.mover = on. '
+        'For a table that is not cached, or has interlock: off, check its copy yourself and leave freshet.may_delete out.';
+  END IF;
+  RETURN true;
+END
+$$;

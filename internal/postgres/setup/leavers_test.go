@@ -3,6 +3,8 @@ package setup_test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -181,6 +183,40 @@ func TestAMoverDeletesNoRowThatCameInUnseen(t *testing.T) {
 	}
 }
 
+// lastStep returns the statement with which the manual ends a move.
+func lastStep(t *testing.T) string {
+	t.Helper()
+	manual, err := os.ReadFile("../../../docs/resharding.md")
+	shardtest.Must(t, err)
+	step := regexp.MustCompile("(?m)^7\\. .*`(DELETE FROM trips [^`]*)`").FindSubmatch(manual)
+	if step == nil {
+		t.Fatal("step 7 has no statement")
+	}
+	return asMover + string(step[1])
+}
+
+func TestTheManualsLastStepDeletesNoRowOfATableThatCameInUnseen(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ migration, remedy string }{
+		"renamed":   {setAside + "ALTER TABLE next RENAME TO trips", asMover + "SELECT freshet.publish()"},
+		"recreated": {"DROP TABLE trips; CREATE TABLE trips (LIKE next INCLUDING ALL); INSERT INTO trips TABLE next", asMover + "SELECT freshet.publish()"},
+		"an heir":   {"ALTER TABLE next INHERIT trips", "ALTER TABLE next NO INHERIT trips"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := startWithSchema(t, specOf(2), tripsSQL+"; INSERT INTO trips VALUES (0), (2); CREATE TABLE next (LIKE trips INCLUDING ALL); INSERT INTO next VALUES (2), (400)")
+			release(t, m, "{0,4}")
+			pgtest.Exec(t, m, dropEventTriggers+";"+c.migration)
+			expectError(t, m, lastStep(t), "first run SELECT freshet.publish()")
+			expect(t, m, "SELECT count(*) FROM trips WHERE id = 400", "1")
+			pgtest.Exec(t, m, c.remedy)
+			pgtest.Exec(t, m, lastStep(t))
+			expect(t, m, "SELECT array_agg(id) FROM trips", "{2}")
+		})
+	}
+}
+
+// A script that was written for release 0.6 does not call freshet.may_delete.
 func TestATableThatIsSwappedInUnseenKeepsItsRows(t *testing.T) {
 	t.Parallel()
 	m := startWithSchema(t, specOf(2), tripsSQL+"; CREATE TABLE next (LIKE trips INCLUDING ALL); INSERT INTO next VALUES (104)")

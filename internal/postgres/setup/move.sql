@@ -285,6 +285,9 @@ CREATE OR REPLACE FUNCTION freshet.whole_digest(cached bigint, uncached bigint) 
 -- The bit that is flipped in a receipt which covers only the cached columns.
 CREATE OR REPLACE FUNCTION freshet.partial_receipt() RETURNS bigint LANGUAGE sql IMMUTABLE RETURN 1::bigint << 41;
 
+-- The bits that are all set in the digest of a release that read no rows.
+CREATE OR REPLACE FUNCTION freshet.unread_mark() RETURNS bigint LANGUAGE sql IMMUTABLE RETURN 0xFFFFFFFF;
+
 -- Records what released buckets hold, where that is not known yet. A release under format 2 left no digest, and a crash empties freshet.copies.
 CREATE OR REPLACE FUNCTION freshet.record_digests(buckets integer[], with_uncached boolean) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -293,7 +296,7 @@ DECLARE
 BEGIN
   IF NOT freshet.checks_rows() THEN
     -- Rows that go unread get a digest that no copy has, and no other release.
-    UPDATE freshet.released SET digest = uuid_hash_extended(gen_random_uuid(), 0) WHERE bucket = ANY (buckets) AND digest IS NULL;
+    UPDATE freshet.released SET digest = uuid_hash_extended(gen_random_uuid(), 0) | freshet.unread_mark() WHERE bucket = ANY (buckets) AND digest IS NULL;
   ELSIF EXISTS (SELECT FROM freshet.released LEFT JOIN freshet.copies USING (bucket)
       WHERE bucket = ANY (buckets) AND (digest IS NULL OR uncached IS NULL AND with_uncached)) THEN
     WITH held AS (
@@ -449,22 +452,63 @@ BEGIN
 END
 $$;
 
+-- Those of some buckets that this shard has released. Checked says that neither that release nor this session goes without reading the rows.
+CREATE OR REPLACE FUNCTION freshet.releases(buckets integer[]) RETURNS TABLE (bucket integer, epoch bigint, digest bigint, checked boolean)
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT bucket, epoch, digest, freshet.checks_rows() AND (digest & freshet.unread_mark() = freshet.unread_mark()) IS NOT TRUE
+  FROM freshet.ownership LEFT JOIN freshet.released USING (bucket) WHERE bucket = ANY (buckets) AND NOT owned AND epoch > 1
+$$;
+
+-- Locks the tables that a move reads, and says whether they can be read. A seizure ends an outage, so no migration may stop it.
+CREATE OR REPLACE FUNCTION freshet.try_tables_to_move() RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM freshet.lock_tables_to_move();
+  PERFORM freshet.require_buckets(k) FROM freshet.tables_to_move() k;
+  RETURN true;
+EXCEPTION WHEN object_not_in_prerequisite_state OR invalid_transaction_state OR insufficient_privilege OR raise_exception THEN
+  RAISE WARNING 'the rows cannot be compared with their release, so sessions that wrote them get LOST' USING DETAIL = SQLERRM;
+  RETURN false;
+END
+$$;
+
+-- The releases whose rows may no longer be here, as after a move that ended with their deletion.
+-- Unchecked, that is taken to be so if the caller knows of an epoch after the release.
+CREATE OR REPLACE FUNCTION freshet.spent_releases(buckets integer[], after_epoch bigint, readable boolean) RETURNS TABLE (bucket integer, epoch bigint)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN QUERY SELECT r.bucket, r.epoch FROM freshet.releases(buckets) r WHERE CASE WHEN checked THEN readable IS NOT TRUE ELSE r.epoch < after_epoch END;
+  IF readable THEN
+    RETURN QUERY SELECT r.bucket, r.epoch FROM freshet.releases(buckets) r LEFT JOIN freshet.contents(buckets) held USING (bucket)
+    WHERE checked GROUP BY r.bucket, r.epoch, r.digest HAVING r.digest IS DISTINCT FROM coalesce(bit_xor(held.digest), 0);
+  END IF;
+END
+$$;
+
 -- Takes buckets with no proof that their owner has let go, or that their rows are here. If it has not,
 -- the nodes serve neither. An epoch must be given if another shard has released them since this one did.
 CREATE OR REPLACE FUNCTION freshet.seize(buckets integer[], after_epoch bigint DEFAULT 0) RETURNS bigint
 LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  claimed bigint;
-  latest  bigint;
+  claimed  bigint;
+  latest   bigint;
+  readable boolean;
+  spent    record;
 BEGIN
   IF after_epoch NOT BETWEEN 0 AND 1 << 20 THEN
     RAISE '% is not an epoch; a receipt is for freshet.take', after_epoch;
   END IF;
+  IF EXISTS (SELECT FROM freshet.releases(buckets) WHERE checked) THEN
+    readable := freshet.try_tables_to_move(); -- first, as in freshet.take
+  END IF;
   PERFORM freshet.reopen(buckets);
   PERFORM freshet.await_movers();
+  -- Nodes trace a bucket that is seized back through its release. A blank take just after that ends their trail.
+  SELECT array_agg(bucket) AS buckets, array_agg(freshet.stored_receipt(epoch + 1, true, 0)) AS blanks INTO spent FROM freshet.spent_releases(buckets, after_epoch, readable);
   claimed := greatest(freshet.begin_move(buckets), after_epoch) + 1;
   latest := freshet.claim(buckets, after_epoch, claimed);
   PERFORM freshet.mark_seized(ARRAY(SELECT bucket FROM freshet.ownership WHERE epoch = claimed));
+  PERFORM freshet.keep_receipts(spent.buckets, spent.blanks);
   RETURN latest;
 EXCEPTION WHEN lock_not_available THEN
   PERFORM freshet.give_up_waiting(SQLERRM);
@@ -491,6 +535,7 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   partial bigint := (receipt # freshet.receipt(buckets, released, 0)) & freshet.partial_receipt();
   here    record;
+  mine    integer[] := ARRAY(SELECT bucket FROM freshet.ownership WHERE bucket = ANY (buckets) AND owned ORDER BY 1);
 BEGIN
   IF partial <> 0 THEN
     PERFORM freshet.require_unbroken_copy(buckets);
@@ -502,7 +547,13 @@ BEGIN
       SELECT unnest(buckets) EXCEPT SELECT bucket FROM freshet.ownership WHERE owned AND epoch > check_copy.released) AS named(bucket) LEFT JOIN held USING (bucket) GROUP BY bucket) taken
     WHERE r.bucket = taken.bucket)
   SELECT coalesce(sum(rows), 0) AS rows, freshet.whole_digest(coalesce(bit_xor(cached), 0), coalesce(bit_xor(uncached), 0)) AS digest INTO here FROM held;
-  IF receipt # partial <> freshet.receipt(buckets, released, here.digest) THEN
+  IF receipt # partial = freshet.receipt(buckets, released, here.digest) THEN
+    RETURN;
+  ELSIF mine <> '{}' THEN
+    RAISE 'the rows of these buckets are not those that the old shard released. This shard already owns buckets %, as after a seizure or another release, so each shard may have writes that the other lacks. '
+      'Delete nothing on the old shard until you have compared them, and made those that you want here, as ordinary writes', mine
+      USING ERRCODE = 'FR001', HINT = format('SELECT * FROM freshet.digests(%L) on both shards shows which tables differ. Any other buckets need a receipt of their own, from freshet.release.', mine);
+  ELSE
     -- A failover or a restore can undo a take, and leave no trace of it here. The old shard's rows may then be outdated or deleted.
     RAISE 'the rows of these buckets are not those that the old shard released. %', CASE WHEN here.rows = 0 THEN 'This shard has none: copy them, and call again'
       ELSE format('This shard has %s. If it took them before, still has that whole copy, and has been written to since, '
@@ -538,11 +589,11 @@ DECLARE
   released bigint := (~receipt) >> 42;
   wrote    boolean := pg_current_xact_id_if_assigned() IS NOT NULL;
   mine     freshet.ownership;
-  gained   integer[];
+  unproved integer[];
   claimed  bigint;
 BEGIN
   -- A migration locks its table before Freshet's records, so the other order would deadlock with it.
-  IF freshet.checks_rows() AND NOT buckets <@ ARRAY(SELECT bucket FROM freshet.ownership WHERE owned) THEN
+  IF freshet.checks_rows() AND freshet.not_taken_by(buckets, receipt) <> '{}' THEN
     PERFORM freshet.lock_tables_to_move();
   END IF;
   PERFORM freshet.begin_move(buckets);
@@ -559,11 +610,13 @@ BEGIN
   END IF;
 
   PERFORM freshet.await_movers();
-  -- A repeated call does not compare, since the shard may have had writes. So its receipt proves nothing, and is not kept.
-  gained := ARRAY(SELECT unnest(buckets) EXCEPT SELECT bucket FROM freshet.ownership WHERE owned AND epoch > released);
-  PERFORM freshet.require_logged() WHERE gained <> '{}';
-  IF freshet.checks_rows() AND gained <> '{}' THEN
-    PERFORM freshet.check_copy(buckets, released, receipt);
+  -- A repeated call does not compare, since the shard may have had writes. Only the receipt shows a repeat: a seizure or another release can give any epoch.
+  -- Unchecked, a take that brings no bucket proves nothing, so its receipt is not kept.
+  unproved := CASE WHEN freshet.checks_rows() THEN freshet.not_taken_by(buckets, receipt)
+    ELSE ARRAY(SELECT unnest(buckets) EXCEPT SELECT bucket FROM freshet.ownership WHERE owned AND epoch > released) END;
+  IF unproved <> '{}' THEN
+    PERFORM freshet.require_logged();
+    PERFORM freshet.check_copy(buckets, released, receipt) WHERE freshet.checks_rows();
   END IF;
   -- A take that a failover undoes can be repeated, as long as the rows are still here.
   IF NOT freshet.await_replicas() THEN
@@ -574,7 +627,7 @@ BEGIN
   END IF;
   -- The claim follows just this release. So a later one, of which this shard cannot know, outranks it.
   claimed := freshet.claim(buckets, released, released + 1);
-  PERFORM freshet.keep_receipt(gained, receipt, true);
+  PERFORM freshet.keep_receipt(unproved, receipt, true);
   RETURN claimed;
 EXCEPTION WHEN lock_not_available THEN
   PERFORM freshet.give_up_waiting(SQLERRM);

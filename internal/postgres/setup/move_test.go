@@ -226,7 +226,56 @@ func TestATakeThatIsRepeatedAfterWritesDoesNotAdviseToOverwriteThem(t *testing.T
 	const remedy = "SELECT freshet.seize('{0}', 2)"
 	expectError(t, to, take, "a new copy would lose those writes: run "+remedy)
 	expect(t, to, remedy, "3")
-	expect(t, to, take, "3")
+	expectError(t, to, take, ownsAlready)
+	expect(t, to, owned, "0@3 1@1 3@1 5@1 7@1")
+}
+
+const ownsAlready = "already owns buckets {0}"
+
+func TestTheFirstTakeOfAReceiptComparesWhateverTheShardOwns(t *testing.T) {
+	t.Parallel()
+	for name, claim := range map[string]string{
+		"a seizure at a lower epoch":  "SELECT freshet.seize('{0}')",
+		"a seizure at the next epoch": "SELECT freshet.seize('{0}', 2)",
+		"a seizure at a higher epoch": "SELECT freshet.seize('{0}', 7)",
+		"a release that was undone":   "SELECT freshet.take('{0}', freshet.receipt('{0}', 2, 0))",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			from, to := start(t, specOf(2), 0), start(t, specOf(2), 1)
+			const row = "INSERT INTO trips VALUES (8, 'booked')"
+			pgtest.Exec(t, from, row)
+			pgtest.Exec(t, to, claim)
+			take := release(t, from, "{0}")
+			expectError(t, to, take, ownsAlready)
+			pgtest.Exec(t, to, row)
+			pgtest.Exec(t, to, take)
+			pgtest.Exec(t, to, "DELETE FROM trips")
+			pgtest.Exec(t, to, take)
+		})
+	}
+}
+
+func TestASeizureRecordsWhetherItHasTheRowsOfItsShardsRelease(t *testing.T) {
+	t.Parallel()
+	const unread = "SET freshet.check_rows = off; "
+	m := start(t, specOf(2), 0)
+	pgtest.Exec(t, m, "INSERT INTO trips VALUES (0), (2), (8)")
+	for _, c := range []struct{ releasing, seizing, after, spent string }{
+		{"", "", "0", "{}"},
+		{"", "", "epoch + 1", "{}"},
+		{"", asMover + "DELETE FROM trips WHERE id = 8;", "0", "{0}"},
+		{"", unread, "epoch", "{}"},
+		{unread, "", "epoch", "{}"},
+		{unread, "", "epoch + 1", "{0,2,4}"},
+		{"", "ALTER TABLE trips DROP CONSTRAINT trips_pkey;", "0", "{0,2,4}"},
+	} {
+		closeBuckets(t, m, "{0,2,4}")
+		pgtest.Exec(t, m, c.releasing+"SELECT freshet.release('{0,2,4}')")
+		epoch := pgtest.Value[int](t, m, "SELECT epoch FROM freshet.shard")
+		pgtest.Exec(t, m, c.seizing+"SELECT freshet.seize('{0,2,4}', (SELECT "+c.after+" FROM freshet.shard))")
+		expect(t, m, fmt.Sprintf("ARRAY(SELECT bucket FROM freshet.receipts() WHERE taken AND epoch = %d ORDER BY 1)", epoch+1), c.spent)
+	}
 }
 
 func TestTheManualsGrantsLetARoleMoveBuckets(t *testing.T) {

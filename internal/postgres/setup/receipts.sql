@@ -74,6 +74,13 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
   SELECT freshet.keep_receipts(buckets, array_fill(CASE WHEN took THEN ~receipt ELSE receipt END, ARRAY[cardinality(buckets)]))
 $$;
 
+-- Those of some buckets that this shard does not own, or has not taken with a receipt.
+CREATE OR REPLACE FUNCTION freshet.not_taken_by(buckets integer[], receipt bigint) RETURNS integer[]
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+  SELECT ARRAY(SELECT unnest(buckets) EXCEPT (
+    SELECT bucket FROM freshet.ownership WHERE owned INTERSECT SELECT bucket FROM freshet.receipts() WHERE stored = ~receipt AND epoch IS NOT NULL))
+$$;
+
 -- What a place holds for a claim's receipt.
 CREATE OR REPLACE FUNCTION freshet.stored_receipt(epoch bigint, taken boolean, checks bigint) RETURNS bigint LANGUAGE sql IMMUTABLE
   RETURN CASE WHEN taken THEN ((epoch - 1) << 42) | checks ELSE ~((epoch << 42) | checks) END;
