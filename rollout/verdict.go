@@ -52,10 +52,13 @@ func (ps *primaries) standing(ctx context.Context, part token.Part, key string, 
 		return doubted
 	}
 	// What a shard has once said of a move stays true.
-	known := p.runs.last().handedOver(part, key, claim)
+	last := p.runs.last()
+	known := last.handedOver(part, key, claim)
 	if known == doubted {
 		present, err := p.present(ctx)
-		if err != nil {
+		if err != nil && last.neverHad(key, claim) && !last.disowns(part) {
+			return unrelated // A silent shard must not stop its writers' reads of all the others.
+		} else if err != nil {
 			return doubted
 		}
 		present.learnCommits(ctx, p.ask, part)
@@ -107,14 +110,22 @@ func ofStranger(claim origin.Claim) standing {
 	return unrelated
 }
 
+// neverHad reports whether a key seems never to have moved, and to be another shard's.
+func (r run) neverHad(key string, taken origin.Claim) bool {
+	return r.routes.place(key).claim.Epoch == 0 && taken.Epoch <= origin.FirstEpoch
+}
+
 // handedOver is the standing of one of this shard's parts, for a key that another shard has by some claim.
 func (r run) handedOver(part token.Part, key string, taken origin.Claim) standing {
 	own := r.routes.place(key).claim
-	had := own.Epoch != 0
 	switch {
 	case r.disowns(part):
 		return ofStranger(taken)
-	case !had && taken.Epoch <= origin.FirstEpoch:
+	case r.neverHad(key, taken):
+		// Both shards may have been restored to before a move.
+		if taken.Epoch == origin.FirstEpoch && part.Epoch > origin.FirstEpoch && !r.keeps(part) {
+			return doubted
+		}
 		return unrelated
 	case !r.keeps(part), part.Epoch > r.epoch, own.Owned:
 		return doubted

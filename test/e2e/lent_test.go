@@ -487,6 +487,21 @@ func TestALentQueryStaysOffARestoredFormerOwnerWhileTheOwnerIsDown(t *testing.T)
 	}
 }
 
+func TestAQueryHearsOfARestoreOfTheStoreToBeforeAMove(t *testing.T) {
+	t.Parallel()
+	a := withNoNode(t, layout{shards: 2, settings: fourBuckets})
+	successor, former := a.shards[0], a.shards[1]
+	a.write(former, 2)
+	restoreSuccessor, restoreFormer := successor.snapshot(successor.Primary()), former.snapshot(former.Primary())
+	successor.exec("BEGIN; SET LOCAL freshet.mover = on; INSERT INTO trips VALUES (1, 2); COMMIT")
+	successor.exec(former.release("{1}"))
+	held := a.write(successor, 3)
+	restoreSuccessor()
+	restoreFormer()
+	outcome, _, err := a.read(former, held)
+	check(t, complain(outcome == "lost", "got %s, %v", outcome, err))
+}
+
 // PgBouncer gives each transaction the next of its connections, and the application takes two replicas in turn.
 func TestALentQueryWorksBehindPgBouncer(t *testing.T) {
 	t.Parallel()
