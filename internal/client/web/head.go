@@ -4,7 +4,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"strconv"
 )
 
 // The token leaves in the response's head, so it cannot cover what the handler reads or writes after that. The head of an
@@ -32,17 +31,19 @@ func (w *tokenWriter) begin(status int) {
 	}
 }
 
+// mayBeBypassed reports whether the wrapped writer can send its head by itself, as Gin's does inside an adapter. Nothing can then be held.
+func (w *tokenWriter) mayBeBypassed() bool {
+	_, can := w.ResponseWriter.(interface{ WriteHeaderNow() })
+	return can
+}
+
 // hold takes some of the body, and reports whether it has. If not, the head has left.
 func (w *tokenWriter) hold(p []byte) (held bool, _ error) {
 	if w.stamped {
 		return false, nil
 	}
 	w.begin(0)
-	length := len(w.held.body) + len(p)
-	switch declared, err := strconv.Atoi(w.held.header.Get("Content-Length")); {
-	case err == nil && length >= declared, w.held.status == http.StatusNoContent, w.held.status == http.StatusNotModified:
-		return false, w.release(whole)
-	case length > maxHeldBytes:
+	if len(w.held.body)+len(p) > maxHeldBytes || w.mayBeBypassed() {
 		return false, w.release(unfinished)
 	}
 	w.held.body = append(w.held.body, p...)

@@ -86,12 +86,15 @@ func (w *tokenWriter) stamp(p progress) {
 	// A malformed token covers no write, so nothing is lost with it.
 	_ = w.session.merge(w.received, w.request.Method, header)
 	if p == unfinished {
-		w.session.readStrictly()
+		w.session.Noting.Note(w.session.Tokens)
 	}
 	if w.setsCookies {
 		w.session.Tokens.Renew(func(note token.Part) bool { return w.cookies[noteCookie(note)] == partText(note) })
 	}
 	text := w.session.Tokens.Carry().Text
+	if p == unfinished { // The handler's own reads must not bring this part, since it lasts for 2 s from when a node first sees it.
+		text = token.Merge(text, token.AfterDirectRead(text, time.Now()))
+	}
 	if w.lost = newReports(w.received.header, text); len(w.lost) > 0 && mayBeShared(w.request.Method, header) {
 		// Another user with the same token would take this response for their own, and drop the lost part untold.
 		forbidStoring(header)

@@ -18,7 +18,7 @@ func (w *tokenWriter) WriteHeader(status int) {
 	switch {
 	case w.stamped, informs && w.held.header == nil: // After an informational status the handler may still commit.
 		w.sendStatus(status)
-	case status == http.StatusSwitchingProtocols:
+	case status == http.StatusSwitchingProtocols, w.mayBeBypassed():
 		w.begin(status)
 		_ = w.release(unfinished) // No body is held.
 	default:

@@ -81,14 +81,23 @@ func TestWhatAHandlerReadsAfterItsFirstWriteIsCovered(t *testing.T) {
 	}{
 		"a status":      {func(w http.ResponseWriter) { w.WriteHeader(http.StatusOK) }, false},
 		"a short write": {func(w http.ResponseWriter) { _, _ = w.Write([]byte("<html>")) }, false},
-		"a long write":  {func(w http.ResponseWriter) { _, _ = w.Write([]byte(long)) }, true},
-		"a long copy":   {func(w http.ResponseWriter) { _, _ = w.(io.ReaderFrom).ReadFrom(strings.NewReader(long)) }, true},
-		"a flush":       {func(w http.ResponseWriter) { w.(http.Flusher).Flush() }, true},
+		"all of a declared length": {func(w http.ResponseWriter) {
+			w.Header().Set("Content-Length", "3")
+			_, _ = w.Write([]byte("row"))
+		}, false},
+		"a long write": {func(w http.ResponseWriter) { _, _ = w.Write([]byte(long)) }, true},
+		"a long copy":  {func(w http.ResponseWriter) { _, _ = w.(io.ReaderFrom).ReadFrom(strings.NewReader(long)) }, true},
+		"a flush":      {func(w http.ResponseWriter) { w.(http.Flusher).Flush() }, true},
 	} {
 		address := serve(t, new(freshet.Client).Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			c.start(w)
+			if own := freshet.SessionFrom(r.Context()).Token(); own != "" {
+				t.Errorf("after %s the handler's own reads bring %q", name, own)
+			}
 			check(t, freshet.SessionFrom(r.Context()).Add(onShard1))
-			_, _ = w.Write([]byte("row"))
+			if w.Header().Get("Content-Length") == "" {
+				_, _ = w.Write([]byte("row"))
+			}
 		})))
 		session := new(freshet.Session)
 		body := fetchWith(t, &http.Client{Transport: &freshet.Transport{Session: session}}, address)("/")()
@@ -135,6 +144,28 @@ func TestAHeldResponseIsTheSameAsAPlainOne(t *testing.T) {
 		if got, want := describe(new(freshet.Client).Middleware(handler)), describe(handler); got != want {
 			t.Errorf("%s gave %s, want %s", name, got, want)
 		}
+	}
+}
+
+// lazy only notes a status, as Gin's writer does.
+type lazy struct {
+	http.ResponseWriter
+	status int
+}
+
+func (l *lazy) WriteHeader(status int) { l.status = status }
+func (l *lazy) WriteHeaderNow()        { l.ResponseWriter.WriteHeader(l.status) }
+
+func TestNothingIsHeldFromAWriterThatSendsItsOwnHead(t *testing.T) {
+	recorder := httptest.NewRecorder()
+	inner := &lazy{recorder, http.StatusOK}
+	new(freshet.Client).Middleware(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusUnauthorized)
+		w.Header().Set("Content-Type", "application/json")
+		inner.WriteHeaderNow()
+	})).ServeHTTP(inner, httptest.NewRequest(http.MethodGet, "/", nil))
+	if sent := recorder.Result(); sent.StatusCode != http.StatusUnauthorized || sent.Header.Get("Content-Type") != "application/json" || sent.Header.Get(freshet.TokenHeader) == "" { //nolint:bodyclose // It is in memory.
+		t.Errorf("the head is %s, %v", sent.Status, sent.Header)
 	}
 }
 
