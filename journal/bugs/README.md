@@ -211,6 +211,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [R903](R903.md): Listing a shard's first replica took a session back
 - [R904](R904.md): A stalled commit to a newly published table left its replaced row cached
 - [V812](V812.md): A migration that stalled on a lone primary took a session back
+- [settled-wrong-look](settled-wrong-look.md): A lone primary's positions left tokens too early, or never
 - [TQ2](TQ2.md): A new standby was taken for a member that was down
 - [TQ6](TQ6.md): A standby that was cut off after a segment switch was not noticed
 - [TR2](TR2.md): A misplaced row's record was erased while its table could not be routed

@@ -61,7 +61,8 @@ func (rd *Reader) AsksToSettle(now clock.Instant, member int) bool {
 // observe takes the answer to a probe that left at sent.
 func (s *settling) observe(sent, now clock.Instant, primary *origin.Sample) {
 	for len(s.young) > 0 && sent.Sub(s.young[0].at) > protocol.Bound {
-		s.through, s.young = s.young[0].shown, slices.Delete(s.young, 0, 1)
+		s.through = s.young[0].shown
+		s.young = slices.Delete(s.young, 0, 1)
 	}
 	s.standbys.observe(now, primary.Standbys)
 	shown := primary.Held
