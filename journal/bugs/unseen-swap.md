@@ -22,7 +22,7 @@ Step 7 now has `freshet.may_delete(tableoid)` in its `WHERE`. That fails for a r
 | Refuse a mover's `DELETE` that lacks the call | That works only on tables that have the triggers, which are safe. It would stop every older script, and the copying of a bucket that comes back. |
 
 ## Cost
-One more call and index look-up for each deleted row, and a change to movers' scripts.
+Movers' scripts change. Over three deletions of 50,000 rows on a crowded machine, a row took 26 µs of processor time with the call, and 15 to 18 without.
 
 ## What is open
 A `DELETE` without the call, as in a script for release 0.6, still runs no code of Freshet's. `freshet status` shows the table as refused meanwhile, which step 7 waits for.

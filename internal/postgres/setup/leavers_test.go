@@ -244,6 +244,16 @@ func TestATakeCountsNoRowThatAFailoverWouldLose(t *testing.T) {
 	shardtest.Must(t, to.Exec(t.Context(), take))
 }
 
+func TestAPartitionWithRowsStaysLoggedAfterATake(t *testing.T) {
+	t.Parallel()
+	m := startPartitioned(t)
+	pgtest.Exec(t, m, asMover+"INSERT INTO trips VALUES (1)")
+	pgtest.Exec(t, m, takeUnchecked)
+	expectError(t, m, "ALTER TABLE early SET UNLOGGED", "part of a publication")
+	pgtest.Exec(t, m, "CREATE TABLE fresh PARTITION OF trips FOR VALUES FROM (1000) TO (2000)")
+	pgtest.Exec(t, m, "ALTER TABLE fresh SET UNLOGGED")
+}
+
 func TestNoChangeOfTheRoutingColumnPutsARowInAReleasedBucket(t *testing.T) {
 	t.Parallel()
 	m := startWithSchema(t, specOf(2), tripsSQL+"; INSERT INTO trips VALUES (2)")

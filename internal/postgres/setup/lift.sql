@@ -288,6 +288,8 @@ BEGIN
         FROM regexp_matches(command, freshet.an_alteration(), 'gi') altered WHERE altered[2] ~* '\mset\s+unlogged\M'))
   LOOP
     EXECUTE format('LOCK ONLY %s', part);
+    -- A take has vouched that its rows are in the log, and the old shard may yet delete its own. So this leaves the command to fail.
+    CONTINUE WHEN pg_relation_size(part) > 0 AND EXISTS (SELECT FROM freshet.ownership WHERE owned AND epoch > 1);
     begun := freshet.begin_mending();
     PERFORM freshet.set_listed(ARRAY[part::oid], false);
     PERFORM freshet.end_mending(begun);
