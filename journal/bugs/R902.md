@@ -1,4 +1,4 @@
-# R902: After a pair had lost its replica, a scout's restart refused all misses
+# R902: After a pair had lost its replica, a scout's restart refused all misses (open if the probe reconnects too)
 
 ## Found by
 An independent tester (a model), on real processes.
@@ -22,7 +22,9 @@ The pause ends once a scout has been caught up for a second.
 Both keepers may now run a scout where one did. A key that changed between the two keepers' positions is refused by the one that saw less.
 
 ## What is left
-If the probe's own connection to the primary is new since the replica's loss, nothing shows that the primary's log continues the stream's, and no scout starts there. This was reasoned, and not shown.
+If the probe's own connection to the primary is new since the replica's loss, nothing shows that the primary's log continues the stream's, and no scout starts there. All reads are then refused until a replica is back. `TestMissesGoOnAfterTheConnectionsToAPrimaryWithoutItsReplicaBreak` is expected to fail.
+
+No fix was tried. That rule keeps scouts off a primary whose machine was rolled back, so it cannot just go. A survey that finds the nodes' landmark in the primary's log could stand in for it.
 
 ## Test
 `TestMissesGoOnAfterAKeeperThatSawLessOfTheReplicasRestartsItsScout` served 8 of 510 misses before, and 414 after. `TestScoutsThatHaveWorkedForLongAreReplacedAtOnce` covers the pause.

@@ -13,7 +13,7 @@ When the writer ended, the table's floor became the log's end. That was the fill
 
 ## Fix
 The stream vouches for a table only if the primary's own probe does not list it as straddled. Otherwise the bound comes from a look at the primary's locks, as it does with no stream (`Reader.Shown`).
-A partition that is left out of its publication keeps its table straddled, so the same rule covers it.
+A partition that is left out of its publication keeps its table straddled, so the same rule covers it. On real processes, under the default interlock, a write behind such a partition's row filter was stale until the next write before the fix, and is not after it.
 
 The first idea was to go by `trust.straddled`. That is not enough: a replica can end the doubt while the primary still hides the commit, and the simulator shows a stale row that way too.
 

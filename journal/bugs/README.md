@@ -756,8 +756,8 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [P202](P202.md): A quorum of two served no miss once a member was lost
 - [P203](P203.md): With its only synchronous replica down, a shard serves no miss (open without scouts)
 - [guard-without-scout](guard-without-scout.md): Just after a pair loses its replica, a keeper that cannot fill may become the guard
-- [R901](R901.md): A quorum refused all misses once a commit had waited for 20 s
-- [R902](R902.md): After a pair had lost its replica, a scout's restart refused all misses
+- [R901](R901.md): A quorum refused all misses once a commit had waited for 20 s (open for new streams)
+- [R902](R902.md): After a pair had lost its replica, a scout's restart refused all misses (open if the probe reconnects too)
 - [P208](P208.md): An old primary that merely started again stopped all reads
 - [passing-disk-error](passing-disk-error.md): A passing error deleted saved rows
 - [pending-list](pending-list.md): A quorum was believed before commits waited for it

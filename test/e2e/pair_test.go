@@ -30,6 +30,16 @@ func TestMissesGoOnWhileTheOnlySynchronousReplicaIsDown(t *testing.T) {
 	})
 }
 
+func TestMissesGoOnAfterTheConnectionsToAPrimaryWithoutItsReplicaBreak(t *testing.T) {
+	t.Parallel()
+	c := loseOnlyReplica(t, 1, pgtest.Options{Replicas: 1})
+	s := c.shards[0]
+	c.follows("trips:2", tripRow(2, 0))
+	s.exec("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name ~ '^freshet:.*:(probe|scout)$'")
+	s.exec("SELECT pg_sleep(3)") // The proofs from before must have run out.
+	knownbug.Expect(t, "R902", c.firstRefusal("trips:3", tripRow(3, 0)))
+}
+
 func TestWithoutScoutsReadsGoOnWhileTheOnlySynchronousReplicaIsDown(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "P203", knownbug.Provoke(t, func(t *testing.T) error {

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
 	"github.com/freshet/freshet/internal/model/clock"
@@ -83,9 +86,16 @@ func (w *World) endScouts() {
 	}
 }
 
-// missesGoOnAfter plays a fault that lasts for 4 to 8 s more, and leaves the clients quiet. Most misses must be served meanwhile.
-// The primary may then die, so that a row which should not have been served is taken back.
 func missesGoOnAfter(t *testing.T, kind pgmodel.Kind, fault func(*World)) {
+	t.Helper()
+	if err := missesAfter(t, kind, fault); err != nil {
+		t.Error(err)
+	}
+}
+
+// missesAfter plays a fault that lasts for 4 to 8 s more, and leaves the clients quiet. It complains unless most misses are served meanwhile.
+// The primary may then die, so that a row which should not have been served is taken back.
+func missesAfter(t *testing.T, kind pgmodel.Kind, fault func(*World)) error {
 	t.Helper()
 	var reads, served atomic.Int64
 	keepsPromises(t, Scenario{t.Name(), steadilyScouted(kind), func(w *World) {
@@ -110,26 +120,44 @@ func missesGoOnAfter(t *testing.T, kind pgmodel.Kind, fault func(*World)) {
 		w.pass(3 * second)
 	}}, 8)
 	// The rest are of keys that the last commits have changed.
-	if t.Logf("%d of %d reads were served", served.Load(), reads.Load()); served.Load() < reads.Load()*2/3 {
-		t.Error("that is too few")
+	if served.Load() < reads.Load()*2/3 {
+		return fmt.Errorf("%d of %d reads were served", served.Load(), reads.Load())
 	}
+	return nil
+}
+
+// loseAwaitedReplica has commits wait for the one that has no stream, and takes that away. The clients are left quiet.
+func (w *World) loseAwaitedReplica(d time.Duration) {
+	shard, _, lost, other := w.firstShard()
+	if len(lost.Streams()) > 0 {
+		lost = other
+	}
+	w.awaitOnly(lost)
+	w.crashMember(lost, d)
+	w.After(d+second, shard.NameMembers)
+	w.pass(200 * ms)
+	w.quiet = true
 }
 
 func TestMissesGoOnWhileACommitWaitsForLongerThanTheLogIsKept(t *testing.T) {
 	t.Parallel()
 	missesGoOnAfter(t, pgmodel.Quorum, func(w *World) {
-		shard, _, a, b := w.firstShard()
-		lost := a
-		if len(a.Streams()) > 0 {
-			lost = b
-		}
-		w.awaitOnly(lost)
-		w.crashMember(lost, 29*second)
-		w.After(30*second, shard.NameMembers)
-		w.pass(200 * ms)
-		w.quiet = true
+		w.loseAwaitedReplica(29 * second)
 		w.pass(24 * second)
 	})
+}
+
+func TestMissesGoOnWithStreamsThatBeganAfterAWaitingCommit(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "R901", missesAfter(t, pgmodel.Quorum, func(w *World) {
+		shard := w.store.Shards[0]
+		w.loseAwaitedReplica(14 * second)
+		w.pass(2 * second)
+		w.breakStreams(shard.Primary)
+		w.pass(3 * second)
+		w.breakStreams(shard.Members[1:]...)
+		w.pass(3 * second)
+	}))
 }
 
 func TestMissesGoOnAfterAKeeperThatSawLessOfTheReplicasRestartsItsScout(t *testing.T) {
@@ -154,7 +182,7 @@ func TestScoutsThatHaveWorkedForLongAreReplacedAtOnce(t *testing.T) {
 	t.Parallel()
 	missesGoOnAfter(t, pgmodel.Undeclared, func(w *World) {
 		_, _, a, b := w.firstShard()
-		const ends, gap = 7, 6 * second
+		const ends, gap = 6, 6 * second // A sixth pause in a row would outlast the reads.
 		w.separateMember(a, ends*gap+9*second)
 		w.separateMember(b, ends*gap+9*second)
 		w.pass(20 * ms)
