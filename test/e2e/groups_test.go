@@ -34,12 +34,13 @@ func TestAReloadChangesTheCopiesWithNoRefill(t *testing.T) {
 		c.settings = step.setting
 		c.reload()
 		c.awaitCopies(step.copies)
-		// Each node's monitor also reads a row a second.
-		began := time.Now()
-		refills := c.readRange(c.connect().Get, 0, rows, 1) - l.nodes*int(1+time.Since(began).Seconds())
-		entries := c.total(func(s admin.Status) uint64 { return uint64(s.Entries) })
-		if refills > 0 || entries < uint64(step.copies*rows) {
-			t.Errorf("with %d copies, %d rows took %d refills and have %d entries", step.copies, rows, refills, entries)
+		fills := func() uint64 { return c.total(func(s admin.Status) uint64 { return s.Shards[0].Fills }) }
+		before, began := fills(), time.Now()
+		// Each node's monitor also reads a row a second, and one that it asked for earlier may come now.
+		others := c.readRange(c.connect().Get, 0, rows, 1) - l.nodes*int(2+time.Since(began).Seconds())
+		refills, entries := fills()-before, c.total(func(s admin.Status) uint64 { return uint64(s.Entries) })
+		if refills > 0 || others > 0 || entries < uint64(step.copies*rows) {
+			t.Errorf("with %d copies, %d rows took %d refills and %d unexplained reads, and have %d entries", step.copies, rows, refills, max(others, 0), entries)
 		}
 	}
 }
