@@ -28,6 +28,11 @@ type lateFeed struct {
 	scoutFrom []wal.LSN
 }
 
+func loneNode() Config {
+	return Config{Map: placement.New([]placement.Node{{ID: "n", State: placement.Active}}),
+		Spec: config.Spec{Shards: []config.Shard{{Acks: config.AcksQuorum, Members: make([]config.Member, 3)}}}}
+}
+
 func newLateFeed() *lateFeed { return newLateFeedIn(memory.NewSeeded(1<<20, 1), nil) }
 
 func newLateFeedIn(entries *memory.Memory, lose func(Loss)) *lateFeed {
@@ -40,8 +45,7 @@ func newLateFeedIn(entries *memory.Memory, lose func(Loss)) *lateFeed {
 			c.scoutFrom = append(c.scoutFrom, m.Poll.ScoutFrom)
 		}
 	}})
-	c.Configure(c.now, Config{Map: placement.New([]placement.Node{{ID: "n", State: placement.Active}}),
-		Spec: config.Spec{Shards: []config.Shard{{Acks: config.AcksQuorum, Members: make([]config.Member, 3)}}}})
+	c.Configure(c.now, loneNode())
 	facts := &protocol.Facts{
 		Catalog: &origin.Catalog{Fingerprint: 1, Tables: []origin.Table{{Table: keyspace.Table{
 			Name: "t", Key: []keyspace.KeyType{keyspace.Int64}, Routing: keyspace.Routing{By: keyspace.Modulo, Buckets: 1}}}}},

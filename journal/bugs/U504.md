@@ -6,6 +6,8 @@ An independent tester (a model), in one run of a recording checker with 105 move
 ## How it showed
 3 of 5,180 reads were refused more than 12 s after the last fault. The one in the report was of the look-up `last`, and its error said that keys of `open` had read far more rows than their entries have. The shard was using 489 of its limit of 600.
 
+It needs no bulk job. In a later tester's runs, hot look-ups were refused for their dead rows beside single faults, and still 12 s after the last of many.
+
 ## Cause
 This is read from that report and the code. The run was not repeated.
 
@@ -18,4 +20,4 @@ The error names each table that owes.
 To pay faster while no other miss waits was weighed, and not built. What is paid counts for a second, so the next burst of ordinary misses would be refused instead, as in [Z301](Z301.md).
 
 ## Test
-`TestARefusalNamesEachTableThatOwes` failed before. `TestKeysWithManyDeadRowsAreFilledWhileTheLimitHasRoom` is expected to fail.
+`TestARefusalNamesEachTableThatOwes` failed before. `TestKeysWithManyDeadRowsAreFilledWhileTheLimitHasRoom` is expected to fail. It has dead rows and no long transaction, so it stands for both cases.

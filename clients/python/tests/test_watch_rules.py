@@ -1,5 +1,6 @@
 """Watches on scripted nodes."""
 
+import socket
 import struct
 import threading
 import time
@@ -12,9 +13,12 @@ import pytest
 
 import freshet
 from freshet import _wire as wire
+from freshet._cluster import Known
+from freshet._link import Link, Options
 from freshet._skew import Skew
 from freshet._tokens import Tokens
 from freshet._watch_wire import Event, parse_changes
+from freshet._watcher import Watcher, _Set
 from sandbox import PATIENCE, eventually
 from test_dispatch import FakeNode, Pair, pair
 
@@ -141,6 +145,26 @@ def test_a_watch_sends_all_of_its_session_before_it_reports_a_loss(node: Any) ->
     fake.news.append((wire.LOST, B.encode()))
     assert isinstance(next(updates).error, freshet.WriteLostError)
     assert b"f1.0.1.1.9" in fake.watch_tokens[-1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/V814.md")
+def test_a_link_is_kept_while_its_reply_is_arriving() -> None:
+    watcher, (ours, theirs) = Watcher(Options(("node:1",), None, None, None), Known()), socket.socketpair()
+    dropped: list[BaseException] = []
+    watcher._cluster.drop = lambda link, error: dropped.append(error)  # type: ignore[method-assign]
+    with ours, theirs:
+        ours.setblocking(False)
+        link = Link("node:1", ours, None, False, watcher.owner)  # type: ignore[arg-type]
+        watches = watcher._sets[link] = _Set(link)
+        watches.call()
+        theirs.sendall(wire.frame_head.pack(3_500_000, wire.CHANGES))
+        for tenths in range(30):
+            now = watches.calls[0].sent_at + tenths / 10
+            theirs.sendall(bytes(1000))
+            link.receive(watcher.dispatcher, now)
+            watcher._tick(now, now)
+    watcher.retire()
+    assert not dropped
 
 
 def test_the_time_that_a_node_has_lost_comes_off_a_lease_that_was_proved_before_it_woke() -> None:
