@@ -8,6 +8,7 @@ import (
 
 	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/cache/memory"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/read"
@@ -26,14 +27,18 @@ type rig struct {
 	waiting []cache.Caller
 	urgent  int
 	missed  []string
+	// connection is that of the next calls.
+	connection int
 
 	calls   map[string]uint64
 	replies []Reply
 	told    map[read.Status]int
+	// heard counts the events of each key.
+	heard map[string]int
 }
 
 func newRig(bytes int64) *rig {
-	r := &rig{now: clock.Instant(time.Hour), row: "{}", calls: map[string]uint64{}, told: map[read.Status]int{}}
+	r := &rig{now: clock.Instant(time.Hour), row: "{}", calls: map[string]uint64{}, told: map[read.Status]int{}, heard: map[string]int{}}
 	empty := cache.New(cache.Options{Memory: memory.NewSeeded(1<<16, 1)})
 	r.Hub = New(Options{Cache: empty, Reader: r, Wake: func() {}, Bytes: bytes})
 	return r
@@ -54,9 +59,10 @@ func (r *rig) Await(_ clock.Instant, miss *cache.Read, _ clock.Instant, caller c
 
 // call adds so many watches to a set, and then lets the hub do all that is due.
 func (r *rig) call(set string, watches int) {
-	call := &Call{Set: Name{Chosen: set}, Sequence: r.calls[set], Reply: func(reply Reply) { r.replies = append(r.replies, reply) }}
+	call := &Call{Set: Name{Connection: r.connection, Chosen: set}, Sequence: r.calls[set], Reply: func(reply Reply) { r.replies = append(r.replies, reply) }}
 	call.Encode = func(dst []byte, e *watching.Event) []byte {
 		r.told[e.Status]++
+		r.heard[string(e.Key)]++
 		return append(append(dst, 0), e.Text...)
 	}
 	for i := range watches {
@@ -172,5 +178,44 @@ func TestOnlyTroubleThatAnotherNodeMayNotHaveHandsAWatchBack(t *testing.T) {
 		if r.told[read.Refused] < 1000 || r.told[read.Elsewhere] != want {
 			t.Errorf("%v: the events were %v", cause, r.told)
 		}
+	}
+}
+
+func TestOneConnectionsSetsTakeAtMostHalfOfTheRoom(t *testing.T) {
+	const limit = 1 << 20
+	r := newRig(limit)
+	r.connection = 1
+	for set := range 20 {
+		r.call(fmt.Sprint("set", set), 200)
+	}
+	var broken error
+	if _, bytes := r.Size(); bytes > limit*6/10 {
+		broken = fmt.Errorf("one connection has %d bytes of %d", bytes, limit)
+	}
+	knownbug.Expect(t, "V804", broken)
+}
+
+// Each reply has room for one row, and the old watch's row changes before each call.
+func TestNewWatchesAndABusyLargeRowTakeTurns(t *testing.T) {
+	const replies = 20
+	r := newRig(0)
+	r.call("set", 1)
+	change := func(version int) {
+		r.row = fmt.Sprint(version, strings.Repeat("x", replyBytes))
+		r.hint([]origin.Commit{{Changes: []origin.Change{{Key: "set:0"}}}})
+	}
+	for version := range replies {
+		change(version)
+		r.pass(0)
+		change(-version - 1) // This turn finds no room.
+		r.pass(0)
+		if version == 0 {
+			r.call("set", 100)
+		} else {
+			r.call("set", 0)
+		}
+	}
+	if busy, others := r.heard["set:0"], len(r.heard)-1; min(busy, others) < replies/3 {
+		t.Errorf("the busy row had %d events, and %d new watches had one", busy, others)
 	}
 }

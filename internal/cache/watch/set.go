@@ -56,6 +56,8 @@ type set struct {
 	all []*watch
 	// hinted are those whose keys may have changed, and unread those that have had no read yet.
 	hinted, unread []*watch
+	// passedOver says that the other watches have filled a reply, and left no room for the unread.
+	passedOver bool
 
 	round round
 	// rounds counts those that have begun.
@@ -186,6 +188,7 @@ func (s *set) nextRound() clock.Instant {
 }
 
 // serve takes the set's turn, and returns how many watches it has dealt with. New watches go last, so a crowd of them delays no others.
+// But after a turn that left them no room they go first, or one busy large row would starve them.
 func (s *set) serve(now clock.Instant) (work int) {
 	forgetAt := s.calledAt.Add(forgetAfter)
 	if s.ended || now >= forgetAt {
@@ -195,10 +198,17 @@ func (s *set) serve(now clock.Instant) (work int) {
 		s.round = round{began: now, underWay: true, lease: clock.Never}
 		s.rounds++
 	}
+	hadRoom := s.hasRoom()
+	if s.passedOver {
+		work += s.readSome(now, &s.unread)
+	}
 	if s.round.underWay {
 		work += s.continueRound(now)
 	}
 	work += s.readSome(now, &s.hinted)
+	if hadRoom {
+		s.passedOver = !s.passedOver && !s.hasRoom() && len(s.unread) > 0
+	}
 	work += s.readSome(now, &s.unread)
 
 	due, busy := forgetAt, s.round.underWay || len(s.hinted)+len(s.unread) > 0
