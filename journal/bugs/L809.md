@@ -8,9 +8,10 @@ A transaction was open on a table that is not cached, and the replica's replay p
 
 ## Cause
 After 500 ms of lag, `Reader.grace` leaves a replica for the primary, where a new slot waits for every open writer. `Reader.fitness` knows that, but counts a member as `blocked` only while a partner is well.
+It also takes the first member to have the partner's slot when there is no partner, since an empty `Source` names member 0.
 
 ## Fix
-None yet. A member with no slot should count as blocked also while this keeper's own stream is open. Better still, close a stream only once the next has started.
+None yet. A member with no slot should count as blocked also while this keeper's own stream is open, and an unheard partner should have no slot. In a trial the test passed only with both changes. Better still, close a stream only once the next has started.
 
 ## Test
 `TestALoneNodeKeepsItsStreamWhileANewSlotWouldWait` is expected to fail.
