@@ -45,7 +45,7 @@ func TestATokenClaimsARecordOnlyIfThatIsAsDurableAsItsWrite(t *testing.T) {
 				t.Error("a healthy shard's token has no record")
 			}
 
-			obstacle := begin(t, primary, "ALTER SEQUENCE freshet.note_1_reach CACHE 1")
+			obstacle := begin(t, primary, lockTheReach)
 			recorded := commit()
 			awaitWait(t, primary, "relation")
 			shard.Replicas()[0].Kill()
@@ -64,7 +64,7 @@ func TestATokenBySQLFailsIfItsRecordsWaitIsCancelled(t *testing.T) {
 	shard, _ := startShard(t, 1, config.AcksQuorum)
 	primary := shard.Primary()
 	conn, outcome := pgtest.Connect(t, primary.DSN), make(chan error, 1)
-	obstacle := begin(t, primary, "ALTER SEQUENCE freshet.note_1_reach CACHE 1")
+	obstacle := begin(t, primary, lockTheReach)
 	go func() { outcome <- conn.QueryRow(t.Context(), "SELECT freshet.token()").Scan(new(string)) }()
 	awaitWait(t, primary, "relation")
 	shard.Replicas()[0].Kill()
@@ -80,6 +80,10 @@ func TestATokenBySQLFailsIfItsRecordsWaitIsCancelled(t *testing.T) {
 	}
 	check(t, broken)
 }
+
+// lockTheReach holds up a token's record, whichever lane that takes.
+const lockTheReach = `DO $$ DECLARE lane regclass; BEGIN
+	FOREACH lane IN ARRAY freshet.lanes() LOOP EXECUTE format('ALTER SEQUENCE %s CACHE 1', lane); END LOOP; END $$`
 
 func awaitWait(t *testing.T, primary *pgshard.Member, events ...string) {
 	await(t, "a backend to wait", func() bool {

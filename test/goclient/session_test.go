@@ -138,7 +138,8 @@ func TestMiddlewareCarriesTheSession(t *testing.T) {
 			request.Header.Set(freshet.TokenHeader, sent)
 			handler.ServeHTTP(recorder, request)
 			got := recorder.Result().Header.Get(freshet.TokenHeader)
-			if got != want || (recorder.Code == http.StatusBadRequest) != (sent == "rubbish") {
+			positions, unfinished := token.Without(got, (*token.Part).OfDirectRead), name == "a flush" && sent != "rubbish"
+			if positions != want || (got != positions) != unfinished || (recorder.Code == http.StatusBadRequest) != (sent == "rubbish") {
 				t.Errorf("writing %s after %q: status %d, token %q", name, sent, recorder.Code, got)
 			}
 		}

@@ -164,7 +164,7 @@ func TestNothingIsHeldFromAWriterThatSendsItsOwnHead(t *testing.T) {
 		w.Header().Set("Content-Type", "application/json")
 		inner.WriteHeaderNow()
 	})).ServeHTTP(inner, httptest.NewRequest(http.MethodGet, "/", nil))
-	if sent := recorder.Result(); sent.StatusCode != http.StatusUnauthorized || sent.Header.Get("Content-Type") != "application/json" || sent.Header.Get(freshet.TokenHeader) == "" { //nolint:bodyclose // It is in memory.
+	if sent := recorder.Result(); sent.StatusCode != http.StatusUnauthorized || sent.Header.Get("Content-Type") != "application/json" || sent.Header.Get(freshet.TokenHeader) == "" {
 		t.Errorf("the head is %s, %v", sent.Status, sent.Header)
 	}
 }

@@ -14,7 +14,7 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.lanes() RETURNS regclass[]
 LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN ARRAY(SELECT ('freshet.lane_' || lane)::regclass FROM generate_series(0, 15) lane);
+  RETURN ARRAY(SELECT ('freshet.lane_' || lane::text)::regclass FROM generate_series(0, 15) lane);
 END
 $$;
 
