@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -62,19 +63,18 @@ func (o Options) choices() (choices []link.Options) {
 
 // Read is an edge.Forward.
 func (f *Forwarder) Read(ctx context.Context, keys []string, sessionToken string, mode cache.Mode, behalf read.Behalf, reserve func(i, rowBytes int) bool) []cache.Answer {
-	answers := make([]cache.Answer, len(keys))
 	request := dispatch.Request{Mode: mode, Behalf: behalf}
-	client, err := f.connect(ctx)
-	if err == nil && mode != cache.Bounded {
+	if mode != cache.Bounded {
 		request.Session = new(token.Session)
-		err = request.Session.Add(sessionToken)
-	}
-	if err != nil {
-		for i := range answers {
-			answers[i] = failed(err)
+		if err := request.Session.Add(sessionToken); err != nil {
+			return slices.Repeat([]cache.Answer{{Status: cache.Invalid, Reason: err.Error()}}, len(keys))
 		}
-		return answers
 	}
+	client, err := f.connect(ctx)
+	if err != nil {
+		return slices.Repeat([]cache.Answer{failed(err)}, len(keys))
+	}
+	answers := make([]cache.Answer, len(keys))
 	var size atomic.Int64
 	var missing sync.WaitGroup
 	missing.Add(len(keys))

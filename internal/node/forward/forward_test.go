@@ -155,3 +155,15 @@ func TestANodeThatNoLongerListensForwardsThroughTheOthers(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestAMalformedTokenIsAWrongRequestWhetherOrNotAHolderAnswers(t *testing.T) {
+	for _, f := range []*Forwarder{forwarderTo(t, "secret"), forwarderTo(t, "wrong")} {
+		for _, mode := range []cache.Mode{cache.Session, cache.Strict} {
+			for _, got := range f.Read(t.Context(), []string{"row:1", "none:1"}, "not-a-token", mode, read.Behalf{}, anyRow) {
+				if got.Status != cache.Invalid || !strings.Contains(got.Reason, "token") {
+					t.Errorf("got %+v", got)
+				}
+			}
+		}
+	}
+}
