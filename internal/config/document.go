@@ -177,15 +177,22 @@ func (d *document) bindList(setting string, n *yaml.Node, into reflect.Value) {
 	}
 }
 
-func (d *document) bindSection(setting string, n *yaml.Node, into reflect.Value) {
-	var keys []string
-	for field := range into.Type().Fields() {
+// Keys lists those at the top of a node's file.
+func Keys() []string { return keysOf(reflect.TypeFor[file]()) }
+
+func keysOf(section reflect.Type) (keys []string) {
+	for field := range section.Fields() {
 		key := field.Tag.Get("yaml")
 		if key == "-" {
 			break // The remaining fields are not settings.
 		}
 		keys = append(keys, key)
 	}
+	return keys
+}
+
+func (d *document) bindSection(setting string, n *yaml.Node, into reflect.Value) {
+	keys := keysOf(into.Type())
 	if key, ok := shorthands[into.Type()]; ok && n.Kind == yaml.ScalarNode {
 		into.Field(slices.Index(keys, key)).SetString(n.Value)
 		return

@@ -1,6 +1,8 @@
 package sandbox
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +23,9 @@ import (
 
 // Application is a user's own tables, which a sandbox holds in place of Table.
 type Application struct {
+	// schemaPath is psql's --file. It is "-" if psql could not open the file again, and then gets piped as its input.
 	schemaPath string
+	piped      []byte
 	// settings is the YAML of routing and tables for a node's file, and spec is that as a node reads it.
 	settings string
 	spec     config.Spec
@@ -32,7 +36,8 @@ type Application struct {
 // LoadApplication checks the two files of a sandbox of so many shards. The first is a script for psql. The second
 // is a list of tables, or a node's file, of which only tables and routing count.
 func LoadApplication(schemaPath, tablesPath string, shards int) (*Application, error) {
-	if _, err := os.ReadFile(schemaPath); err != nil {
+	schema, err := os.ReadFile(schemaPath)
+	if err != nil {
 		return nil, fmt.Errorf("read the schema: %w", err)
 	}
 	text, err := os.ReadFile(tablesPath)
@@ -48,6 +53,9 @@ func LoadApplication(schemaPath, tablesPath string, shards int) (*Application, e
 		return nil, fmt.Errorf("%s: %w", tablesPath, err)
 	}
 	app := &Application{schemaPath: schemaPath, settings: string(own), usualRouting: settings.Routing.IsZero()}
+	if !opensAgain(schemaPath) {
+		app.schemaPath, app.piped = "-", schema
+	}
 	if app.usualRouting && shards > 1 { // One shard needs no routing, so its keys may be of any type.
 		app.settings += usualRouting(shards)
 	}
@@ -63,6 +71,13 @@ func LoadApplication(schemaPath, tablesPath string, shards int) (*Application, e
 	return app, nil
 }
 
+// opensAgain reports whether another process would read the same at a path, as it would not from a pipe or this one's input.
+func opensAgain(path string) bool {
+	file, err := os.Stat(path)
+	input, _ := os.Stdin.Stat() // With no input, no file is the same.
+	return err == nil && file.Mode().IsRegular() && !os.SameFile(file, input)
+}
+
 type tableSettings struct {
 	Routing yaml.Node `yaml:"routing,omitempty"`
 	Tables  yaml.Node `yaml:"tables"`
@@ -73,9 +88,10 @@ func parseTableSettings(text []byte) (settings tableSettings, err error) {
 	if err := yaml.Unmarshal(text, &document); err != nil {
 		return settings, yamlhint.Explain(text, err)
 	}
+	var unknown error
 	for _, root := range document.Content {
 		if root.Kind == yaml.MappingNode {
-			err = root.Decode(&settings)
+			err, unknown = root.Decode(&settings), unknownKey(root)
 		}
 		if root.Kind == yaml.SequenceNode {
 			settings.Tables = *root
@@ -84,7 +100,17 @@ func parseTableSettings(text []byte) (settings tableSettings, err error) {
 	if err == nil && settings.Tables.IsZero() {
 		err = errors.New("it names no tables; write them as in a node's file, such as tables: [{name: trips}]")
 	}
-	return settings, err
+	return settings, cmp.Or(err, unknown)
+}
+
+// unknownKey finds what may be a misspelled routing among the settings that are passed over.
+func unknownKey(file *yaml.Node) error {
+	for pair := range slices.Chunk(file.Content, 2) {
+		if key := pair[0]; !slices.Contains(config.Keys(), key.Value) {
+			return fmt.Errorf("line %d: unknown key %q; write tables, routing, or another key of a node's file", key.Line, key.Value)
+		}
+	}
+	return nil
 }
 
 // withoutLines drops the line numbers of mistakes, which are those of our text and not of the user's.
@@ -105,12 +131,11 @@ func (a *Application) create(ctx context.Context, dsn string, shard, shards int)
 	if err != nil {
 		return err
 	}
-	var complaints strings.Builder
-	psql := exec.CommandContext(ctx, filepath.Join(install.Dir, "psql"), "--no-psqlrc", "--set=ON_ERROR_STOP=1",
+	psql := exec.CommandContext(ctx, filepath.Join(install.Dir, "psql"), "--no-psqlrc", "--quiet", "--output="+os.DevNull, "--set=ON_ERROR_STOP=1",
 		fmt.Sprint("--set=shard=", shard), fmt.Sprint("--set=shards=", shards), "--file="+a.schemaPath, dsn)
-	psql.Stderr = &complaints
-	if err := psql.Run(); err != nil {
-		return fmt.Errorf("the schema failed (%w): %s", err, strings.TrimSpace(complaints.String()))
+	psql.Stdin = bytes.NewReader(a.piped)
+	if complaints, err := psql.CombinedOutput(); err != nil {
+		return fmt.Errorf("the schema failed (%w): %s", err, bytes.TrimSpace(complaints))
 	}
 	return nil
 }

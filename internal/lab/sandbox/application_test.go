@@ -72,11 +72,32 @@ func TestASandboxServesAnApplicationsTables(t *testing.T) {
 	}
 }
 
+func TestEveryShardGetsASchemaThatCameThroughAPipe(t *testing.T) {
+	t.Parallel()
+	out, in, err := os.Pipe()
+	check(t, err)
+	defer out.Close()
+	_, err = in.WriteString("CREATE TABLE rides (id bigint PRIMARY KEY)")
+	tables := filepath.Join(t.TempDir(), "tables.yaml")
+	check(t, errors.Join(err, in.Close(), os.WriteFile(tables, []byte("[rides]"), 0o600)))
+	app, err := sandbox.LoadApplication("/dev/fd/"+strconv.Itoa(int(out.Fd())), tables, 2)
+	check(t, err)
+	box := up(t, sandbox.Options{Shards: 2, Nodes: 1, Replicas: sandbox.NoReplicas, Application: app})
+	for shard := range 2 {
+		db, err := pgx.Connect(t.Context(), box.PrimaryDSN(shard))
+		check(t, err)
+		_, err = db.Exec(t.Context(), "INSERT INTO rides VALUES ($1)", shard)
+		check(t, errors.Join(err, db.Close(t.Context())))
+	}
+}
+
 func TestAnApplicationsMistakesAreNamed(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct{ schema, tables, want string }{
 		{events, "", "tables.yaml: it names no tables"},
 		{events, "tabels: [events]", "tables.yaml: it names no tables"},
+		{events, "Routing: {by: hash}\ntables: [events]", `tables.yaml: line 1: unknown key "Routing"`},
+		{"PGDMP\n", "[events]", "custom-format dump"},
 		{events, "tables: [", "tables.yaml: "},
 		{events, "tables: [{name: events, keys: [name]}]", `tables.yaml: tables[0]: unknown key "keys"`},
 		{events + "\nCREATE TABEL x ();", "[events]", "schema.sql:4: ERROR:  syntax error"},
