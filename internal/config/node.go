@@ -33,7 +33,7 @@ func (d *document) node(f *file) *Node {
 		HTTP:     d.hostPort("http", f.HTTP, DefaultHTTP, DefaultHTTP),
 		Peer:     d.hostPort("peer", f.Peer, DefaultPeer, DefaultPeer),
 		Local:    d.socketPath("local", f.Local),
-		DataDir:  d.directory("data_dir", f.DataDir),
+		DataDir:  d.optionalPath("data_dir", f.DataDir),
 		file:     f,
 		Memory:   d.memory("memory", f.Memory, DefaultMemory),
 		Etcd:     d.etcd("etcd", f.Etcd),
@@ -133,21 +133,27 @@ func isWildcard(host string) bool { return host == "" || net.ParseIP(host).IsUns
 const maxSocketPath = 107
 
 func (d *document) socketPath(setting string, stated nodeText) string {
-	path := d.expand(setting, stated.text())
-	if path == "" {
-		return ""
-	}
-	path = d.resolve(path)
+	path := d.optionalPath(setting, stated)
 	if len(path) > maxSocketPath {
 		d.fail(setting, fmt.Sprintf("is a path of %d bytes, and a socket's may have at most %d", len(path), maxSocketPath))
 	}
 	return path
 }
 
-func (d *document) directory(setting string, stated nodeText) string {
+var switchWord = regexp.MustCompile(`(?i)^(on|off|true|false|yes|no|0|1|none|null|enabled|disabled)$`)
+
+// optionalPath is for something that the node creates. Any text would do as its name, so a slip would not show.
+func (d *document) optionalPath(setting string, stated nodeText) string {
 	path := d.expand(setting, stated.text())
-	if path == "" {
+	switch {
+	case path == "":
 		return ""
+	case switchWord.MatchString(path):
+		d.fail(setting, "is a path, not a switch; leave it out to have none, or write ./"+path+" for that name")
+	case strings.HasPrefix(path, "~"):
+		d.fail(setting, "begins with ~, which only a shell expands; write the whole path, or ${HOME}")
+	case strings.Contains(variable.ReplaceAllString(stated.text(), ""), "$"):
+		d.fail(setting, "has a $ that nothing expands; write a variable as ${NAME}")
 	}
 	return d.resolve(path)
 }
