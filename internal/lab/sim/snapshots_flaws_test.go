@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/placement"
@@ -15,8 +16,17 @@ import (
 func TestEachHistoryOfSnapshotsFailsWithoutItsRule(t *testing.T) {
 	for _, h := range snapshotHistories {
 		t.Run(string(h.rule), func(t *testing.T) {
-			if f := firstFailureByChance(t, h.rule, h.Scenario, 300); !slices.Contains(h.breaks, f.Violation.Promise) {
+			f := firstFailureByChance(t, h.rule, h.Scenario, 300)
+			if !slices.Contains(h.breaks, f.Violation.Promise) {
 				t.Errorf("the promise broken is not one of %q", h.breaks)
+			}
+			// These flaws also switch off the keepers' check, which would otherwise stand in for a rule that had gone.
+			if h.rule == flaw.SpanSolo || h.rule == flaw.SpanAhead {
+				flaw.Set(flaw.FillCatalog)
+				defer flaw.Set("")
+				if violation := h.tolerating(check.Unwatched).Run(f.seed, nil).Violation; violation != nil {
+					t.Errorf("seed %d fails with the rule too, if keepers check no fill: %v", f.seed, violation)
+				}
 			}
 		})
 	}
