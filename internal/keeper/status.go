@@ -24,6 +24,8 @@ type Status struct {
 	Admission string
 	// Unlisted names standbys that are no members. A failover to one would take no writes.
 	Unlisted []string
+	// IdleSlot names a replication slot that keeps tokens from emptying.
+	IdleSlot string
 	// These are for the proof.Turn of the next keeper.
 	WroteAfter, VacantSince clock.Instant
 }
@@ -40,7 +42,7 @@ func (k *Keeper) Status(now clock.Instant) Status {
 	status := Status{
 		Source: -1, Feeding: k.stream.Log().Ready() && now.Sub(k.stream.Proven().At) < protocol.Usable, Guard: k.guard.State().Guard,
 		Proving: k.proofs(now) == protocol.Flowing, Primary: k.ledger.Leadership.Primary(),
-		Granted: k.guard.Granted(), Queued: k.guard.Queued(),
+		Granted: k.guard.Granted(), Queued: k.guard.Queued(), IdleSlot: k.stream.IdleSlot(now),
 		Admission: k.prober.AdmissionProblem(now), Unlisted: k.ledger.Unlisted(), WroteAfter: k.ledger.Leadership.WroteAfter(), VacantSince: k.ledger.VacantSince(),
 	}
 	if k.stream.Open() {

@@ -58,7 +58,7 @@ func (r *runner) describe(shard *admin.ShardStatus) {
 	shard.Queries = r.queries.byName()
 	members := r.told.Spec.Members
 	r.mu.Unlock()
-	shard.Admission = admin.Admission{Problem: status.Admission, Unlisted: status.Unlisted}
+	shard.Admission = admin.Admission{Problem: status.Admission, Unlisted: status.Unlisted, IdleSlot: status.IdleSlot}
 	if catalog := r.catalog.Load(); catalog != nil {
 		shard.Admission.OldSetUp = catalog.OldSetUp
 	}

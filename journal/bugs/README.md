@@ -466,6 +466,8 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [row-after-lost](row-after-lost.md): A discarded row could follow its `LOST`
 - [T808](T808.md): A job on every materialized view made writes slow, and tickets lost
 - [T809](T809.md): Two interrupted writers lowered a run's reach
+- [T901](T901.md): Release 0.6's set-up, run after going back, gave a false `LOST`
+- [T903](T903.md): An idle slot keeps a lone `url`'s tokens from emptying (open)
 - [TB1](TB1.md): Another store's node shed a session's token, or called it lost
 - [TE1](TE1.md): A false LOST while a dead replica was marked out
 - [ticket-alarms](ticket-alarms.md): Beside tickets, other tokens got more needless `LOST`
@@ -640,6 +642,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [restored-rights](restored-rights.md): A restore without privileges opens Freshet's functions
 - [strangers-lock](strangers-lock.md): Any role could hang every step of a move
 - [strangers-trigger](strangers-trigger.md): A stranger's trigger holds up a set-up
+- [T902](T902.md): A stranger's prepared query holds up a take (open)
 - [TQ4](TQ4.md): A rollout showed the columns of a table that an edit had added without them
 - [U503](U503.md): A stranger's lock failed a set-up, which did not name it
 - [V305](V305.md): Any login could hold up migrations

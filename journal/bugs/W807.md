@@ -29,3 +29,4 @@ Without etcd, `freshet drop` and `bypass off` fail while the shard's primary is 
 
 ## Test
 `TestALoneNodesDropOutlastsADiskFromBeforeIt` served the removed rows. `TestAScoutNamesTheTableOfADropWhoseMarkTookNoTransactionID` and `TestASoleKeeperDoubtsSavedRowsIfItsStreamMayPassOverADrop` have the parts.
+`TestALoneNodesDropOutlastsAnOldDiskAndAFailover` is expected to fail. The kill after a spot check has no test, since nothing can hold a node at that point.

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -23,4 +24,22 @@ func TestAWriteStaysInTheTokenUntilALonePrimarysStandbysHaveIt(t *testing.T) {
 	}
 	check(t, standby.Start(t.Context()))
 	c.sheds(session, "trips:1", tripRow(1, 2))
+}
+
+func TestStatusNamesTheSlotThatKeepsTokensFromEmptying(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, solo)
+	s := c.shards[0]
+	awaitNamed := func(want bool) {
+		eventually(t, func() error {
+			said := c.command("status")
+			return complain(strings.Contains(said, `slot "abandoned"`) == want, "the status is:\n%s", said)
+		})
+	}
+	s.exec("SELECT pg_create_physical_replication_slot('abandoned', true)")
+	session := c.resume(c.tokenOf(s.Primary(), 1, 1))
+	awaitNamed(true)
+	s.exec("SELECT pg_drop_replication_slot('abandoned')")
+	awaitNamed(false)
+	c.sheds(session, "trips:1", tripRow(1, 1))
 }

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/freshet/freshet/internal/lab/knownbug"
 )
 
 func TestALoneNodesDropOutlastsADiskFromBeforeIt(t *testing.T) {
@@ -57,4 +59,32 @@ func TestAPassingErrorOfTheDiskCostsNoSavedRow(t *testing.T) {
 	if load := c.awaitLoad(n, 0); load.Rows < savedTrips {
 		t.Errorf("the load was %+v", load)
 	}
+}
+
+func TestALoneNodesDropOutlastsAnOldDiskAndAFailover(t *testing.T) {
+	t.Parallel()
+	c := launchSavers(prepare(t, asyncPair.with(savedSchema+"; CREATE EXTENSION pg_surgery", "trips")), 1)
+	n, s := c.nodes[0], c.shards[0]
+	c.saveAndStop(n)
+	earlier, err := os.ReadFile(c.file())
+	check(t, err)
+	c.startNode(n)
+	c.awaitLoad(n, 0)
+	c.awaitFresh()
+	s.exec("SELECT heap_force_kill('trips'::regclass, ARRAY(SELECT ctid FROM trips WHERE id <= 100)), pg_current_xact_id()")
+	former, standby := s.Primary(), s.Replicas()[0]
+	s.await(standby, "SELECT NOT EXISTS (SELECT FROM trips WHERE id <= 100)")
+	standby.Kill()
+	c.command("drop", "--table", "trips")
+	n.Kill()
+	former.Kill()
+	check(t, standby.Start(t.Context()))
+	s.failOver()
+	check(t, s.Rejoin(t.Context(), former))
+	s.exec(admitByHand)
+
+	check(t, os.WriteFile(c.file(), earlier, 0o600))
+	c.startNode(n)
+	load := c.awaitLoad(n, 0)
+	knownbug.Expect(t, "W807", complain(load.Rows == 0, "%d dropped rows were loaded", load.Rows))
 }

@@ -30,6 +30,8 @@ type settling struct {
 	// asked says that the last probe was to look.
 	asked    bool
 	standbys standbys
+	// idleSlot names a slot with no connection, if the last look found that it lacks some of the log.
+	idleSlot string
 }
 
 type look struct {
@@ -58,6 +60,14 @@ func (rd *Reader) AsksToSettle(now clock.Instant, member int) bool {
 	return s.asked
 }
 
+// IdleSlot names a lone primary's slot that no standby uses, if that keeps tokens from emptying.
+func (rd *Reader) IdleSlot(now clock.Instant) string {
+	if !rd.prober.FeedMayPassDDL(now) {
+		return ""
+	}
+	return rd.showing.settling.idleSlot
+}
+
 // observe takes the answer to a probe that left at sent.
 func (s *settling) observe(sent, now clock.Instant, primary *origin.Sample) {
 	for len(s.young) > 0 && sent.Sub(s.young[0].at) > protocol.Bound {
@@ -65,6 +75,12 @@ func (s *settling) observe(sent, now clock.Instant, primary *origin.Sample) {
 		s.young = slices.Delete(s.young, 0, 1)
 	}
 	s.standbys.observe(now, primary.Standbys)
+	if s.asked {
+		s.idleSlot = ""
+		if primary.IdleSlot < primary.Held {
+			s.idleSlot = primary.IdleSlotName
+		}
+	}
 	shown := primary.Held
 	if !flaw.On(flaw.UnseenStandby) {
 		shown = min(shown, s.standbys.hold(), cmp.Or(primary.IdleSlot, wal.Never))

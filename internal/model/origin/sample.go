@@ -64,6 +64,8 @@ type Sample struct {
 	Standbys, Subscribers []Standby
 	// IdleSlot is the lowest position of a physical slot that no connection uses, or zero. It is unset unless asked for.
 	IdleSlot wal.LSN
+	// IdleSlotName is that slot's name.
+	IdleSlotName string
 	// Receiver is the process by which it followed another once Held had been read, or zero.
 	Receiver PID
 	// ReceiverName is that connection's application_name. It is empty unless the set-up's function tells.

@@ -32,6 +32,8 @@ type Admission struct {
 	Problem string `json:"problem,omitempty"`
 	// Unlisted names the standbys that are no members.
 	Unlisted []string `json:"unlisted,omitempty"`
+	// IdleSlot names a lone primary's replication slot that keeps tokens from emptying. Only keepers know it.
+	IdleSlot string `json:"idle_slot,omitempty"`
 	// OldSetUp says that the set-up is an earlier release's. Only keepers know it.
 	OldSetUp bool `json:"old_set_up,omitempty"`
 	// Discovery says why the members are not known to be those that Patroni lists. Only keepers know it.
@@ -68,7 +70,7 @@ func (a *Admission) takeRecord(is cluster.Standing) {
 // merge takes what another node's keeper knows.
 func (a *Admission) merge(other Admission) {
 	a.Problem, a.Discovery = cmp.Or(a.Problem, other.Problem), cmp.Or(a.Discovery, other.Discovery)
-	a.OldSetUp = a.OldSetUp || other.OldSetUp
+	a.OldSetUp, a.IdleSlot = a.OldSetUp || other.OldSetUp, cmp.Or(a.IdleSlot, other.IdleSlot)
 	a.Unlisted = slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Unlisted, other.Unlisted))))
 }
 
@@ -112,6 +114,10 @@ func (a Admission) findings(health Health) (findings []Finding) {
 	}
 	if a.OldSetUp {
 		findings = append(findings, Finding{Health: Degraded, Problem: setup.OldProblem, Remedy: "Once every node has this release, run the output of freshet setup on the primary."})
+	}
+	if a.IdleSlot != "" {
+		findings = append(findings, Finding{Health: Fresh, Problem: fmt.Sprintf("no standby uses the replication slot %q, so tokens do not empty", a.IdleSlot),
+			Remedy: "Start its standby. If that is gone for good, call pg_drop_replication_slot on the primary."})
 	}
 	listIt := "Add it to members, unless it is never to be promoted."
 	if a.FromPatroni {

@@ -2,9 +2,11 @@ package setup_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -93,4 +95,20 @@ func TestNoCallOfAMoveWaitsWithoutLimit(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	}
+}
+
+func TestAStrangersPreparedQueryHoldsUpNoTake(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, specOf(2), 0), pgtest.Start(t, pgtest.Options{}).Primary()
+	pgtest.Exec(t, to, tripsSQL+";"+withRoles+setup.SQL(specOf(2), 1, pgshard.TierRole))
+	take := release(t, from, "{0}")
+	stranger := pgtest.Connect(t, shardtest.URLOf(t, to, "visitor"))
+	run(t, stranger, "BEGIN; PREPARE q AS SELECT FROM freshet.ownership FOR SHARE")
+	broken := to.Exec(t.Context(), take)
+	if broken != nil && !strings.Contains(broken.Error(), fmt.Sprintf("process %d of role visitor", stranger.PgConn().PID())) {
+		t.Fatalf("the take does not name the stranger: %v", broken)
+	}
+	run(t, stranger, "ROLLBACK")
+	pgtest.Exec(t, to, take)
+	knownbug.Expect(t, "T902", broken)
 }
