@@ -36,7 +36,7 @@ A subscriber that streams transactions in progress could get the message before 
 
 ## The ring of notes
 
-Set-up format 7 has replaced the two stores of the mark by [one under a lock](bugs/T809.md).
+Set-up format 7 has replaced the two stores of the mark by [one under a lock](bugs/T809.md), and [a copy](bugs/T901.md).
 
 The prototype would have had each run clear the next place's `spare` and `done`. A dump from a longer log, or a run from before tickets, breaks that: a stale `spare` vouches for any mark.
 So nothing is cleared. A run's first ticket overwrites both, and then signs the place. A note without its own run's signature says nothing of tickets.

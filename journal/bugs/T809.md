@@ -22,7 +22,7 @@ Runs share the lanes. A run's first note moves their highest value into the note
 | **Shared lanes** | Chosen. |
 
 ## What is left
-Any role can take an advisory lock. So a writer that finds all 16 taken for 127 ms stores its position in the note, with no lock, where another such writer can lower it. Lanes that a dump has left too high are also cleared with no lock.
+Any role can take an advisory lock. So a writer that finds all 16 taken for 127 ms has only [the note's copy](T901.md), which has no lock, and which another writer can lower. Lanes that a dump has left too high are also cleared with no lock.
 Either can only cause a needless alarm, and only for a run's last tokens. The simulator's model still has the two stores, which are the weaker.
 
 ## Cost
@@ -37,7 +37,8 @@ The two ran in turn on PostgreSQL 18, on 8 cores with a load of over 100. The ne
 | A token with a key | 3.55, 3.87, 3.70 | 3.88, 3.61, 3.38 |
 | Bytes of WAL for an insert with a ticket, from 24 writers at once | 520, 537, 538 | 394, 395, 393 |
 
-So the time is the same within the noise, and the log has one record less. Hundreds of writers on many cores were not tried.
+So the time is the same within the noise, and the log had one record less, until [T901](T901.md). Hundreds of writers on many cores were not tried.
 
 ## Test
 `TestSlowWritersThatAreCancelledLowerNoReach` stalls writers inside `setval`, and failed. `TestARecoveryToAnyPlaceInABusyLogLosesNoTicketSilently` allowed needless alarms for 1% of the tickets, and now for none.
+`TestASlowWriterLowersNoReachWhileEveryLaneIsTaken` is expected to fail.

@@ -22,7 +22,7 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.store_in_lane(lane integer) RETURNS bigint LANGUAGE sql
   RETURN CASE WHEN pg_try_advisory_xact_lock(1179800420, lane) THEN setval((freshet.lanes())[lane + 1], (pg_current_wal_insert_lsn() - '0/0')::bigint) END;
 
--- Any role can take those locks, and must not stop the writes by that. So after 127 ms the position goes straight into the note, where it may be lowered.
+-- Any role can take those locks, and must not stop the writes by that. So after 127 ms this gives up, and returns NULL.
 CREATE OR REPLACE FUNCTION freshet.store_in_any_lane() RETURNS bigint
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -37,13 +37,9 @@ BEGIN
     END LOOP;
     PERFORM pg_sleep((1 << nap) / 1000.0) WHERE nap < 7;
   END LOOP;
-  RETURN setval(freshet.note_field(freshet.notes_made(), 'reach'), (pg_current_wal_insert_lsn() - '0/0')::bigint);
+  RETURN NULL;
 END
 $$;
-
--- Raises the run's reach to the end of the log, and returns that. The run must have its note, and the caller must soon roll a block back.
-CREATE OR REPLACE FUNCTION freshet.store_reach() RETURNS bigint LANGUAGE sql
-  RETURN coalesce(freshet.store_in_lane(pg_backend_pid() % 16), freshet.store_in_any_lane());
 
 -- How far a note says that its run's log has got. The order of the reads matters, since the next run's writers may take the lanes meanwhile.
 CREATE OR REPLACE FUNCTION freshet.reach_of(note bigint) RETURNS bigint

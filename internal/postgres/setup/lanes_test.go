@@ -7,6 +7,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/lab/released"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/ticket"
@@ -99,4 +101,51 @@ func TestALaterRunsLanesVouchForNoEarlierTicket(t *testing.T) {
 	s.exec("SELECT freshet.hand_lanes_on(freshet.notes_made() - 1)") // as a late writer would
 	expect(t, s.Primary(), "freshet.reach_of(freshet.notes_made() - 1)", fmt.Sprint(reach))
 	s.expectVerdict(ticket.Kept, kept)
+}
+
+// Going back leaves this set-up in place, until the last release's is run over it.
+func TestTheLastReleasesSetUpKeepsTheReach(t *testing.T) {
+	t.Parallel()
+	m := pgtest.Start(t, pgtest.Options{}).Primary()
+	last := released.Last.SetUp(t, 0)
+	pgtest.Exec(t, m, tripsSQL+";"+last)
+	for _, call := range []string{"ticket", "token"} {
+		pgtest.Exec(t, m, presentSetUp())
+		pgtest.Exec(t, m, "SELECT freshet.switch_tickets(true)")
+		pgtest.Exec(t, m, fmt.Sprintf("SELECT freshet.%s()", call)) // A run's first call stores more than the others.
+		pgtest.Exec(t, m, "SELECT pg_logical_emit_message(true, 'test', 'a write')")
+		written := pgtest.Value[int64](t, m, "SELECT (pg_current_wal_insert_lsn() - '0/0')::bigint")
+		pgtest.Exec(t, m, fmt.Sprintf("SELECT freshet.%s()", call))
+		pgtest.Exec(t, m, fmt.Sprint("UPDATE freshet.shard SET format = ", released.Last.SetUpFormat()))
+		pgtest.Exec(t, m, last)
+		if reach := pgtest.Value[int64](t, m, "SELECT freshet.reach_of(freshet.notes_made())"); reach < written {
+			t.Errorf("the run reaches %d, though it gave a %s after %d", reach, call, written)
+		}
+	}
+}
+
+func TestASlowWriterLowersNoReachWhileEveryLaneIsTaken(t *testing.T) {
+	t.Parallel()
+	s := startTicketing(t, pgtest.Options{})
+	s.exec(stallingSetval)
+	s.setUp()
+	s.write()
+	gate, slow := s.connect(), s.connect()
+	run(t, gate, fmt.Sprintf("SELECT pg_advisory_lock(1); SELECT pg_advisory_lock(1179800420, lane) FROM generate_series(0, %d) lane", lanes-1))
+	run(t, slow, "SET test.stall = 'reach'")
+	stalled := slow.PgConn().Exec(t.Context(), "SELECT freshet.ticket()")
+	shardtest.AwaitSQL(t, s.Primary(), "SELECT count(*) = 1 FROM pg_locks WHERE locktype = 'advisory' AND NOT granted")
+	kept := s.write()
+	run(t, gate, "SELECT pg_advisory_unlock(1)")
+	if stalled.Close() == nil {
+		t.Fatal("the slow writer was not cancelled")
+	}
+	s.useIDs(1)
+	s.crash()
+	expect(t, s.Primary(), fmt.Sprint("SELECT count(*) FROM trips WHERE id = ", kept.row), "1")
+	var broken error
+	if verdict := judgeTickets(t, s.Primary())(&kept.Part); verdict != ticket.Kept {
+		broken = fmt.Errorf("a committed ticket is %v", verdict)
+	}
+	knownbug.Expect(t, "T809", broken)
 }

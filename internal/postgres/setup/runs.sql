@@ -105,6 +105,22 @@ $$;
 
 CREATE OR REPLACE FUNCTION freshet.notes_made() RETURNS bigint LANGUAGE sql RETURN coalesce(pg_sequence_last_value('freshet.notes_made'), 0);
 
+CREATE OR REPLACE FUNCTION freshet.note_places(field text) RETURNS regclass[]
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN ARRAY(SELECT freshet.note_field(note, field)::regclass FROM generate_series(0, 15) note);
+END
+$$;
+
+-- Stores the end of the log in the run's note, where it may be lowered. The place must be no constant of the plan, which may be older than the note.
+CREATE OR REPLACE FUNCTION freshet.store_position(field text) RETURNS bigint LANGUAGE sql
+  RETURN setval((freshet.note_places(field))[freshet.notes_made() % 16 + 1], (pg_current_wal_insert_lsn() - '0/0')::bigint);
+
+-- Raises the run's reach to the end of the log, and returns that. The run must have its note, and the caller must soon roll a block back.
+-- The note's copy counts if no lane was free, or if set-up format 6, which reads no lane, is run over this one.
+CREATE OR REPLACE FUNCTION freshet.store_reach() RETURNS bigint LANGUAGE sql
+  RETURN greatest(coalesce(freshet.store_in_lane(pg_backend_pid() % 16), freshet.store_in_any_lane()), freshet.store_position('reach'));
+
 -- Writers that come here together write the same place, so none waits for another. A late one must not clear a reach, so each clears the next place's.
 CREATE OR REPLACE FUNCTION freshet.note_run() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$

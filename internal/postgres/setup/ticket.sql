@@ -71,7 +71,7 @@ BEGIN
   PERFORM freshet.await_admission();
   PERFORM freshet.note_run() WHERE pg_sequence_last_value('freshet.noted') IS DISTINCT FROM freshet.run_key();
   -- These stores replace what an earlier run left in the place. So nothing is cleared, and a late writer cannot clear another's.
-  PERFORM freshet.tend_note(), setval(freshet.note_field(freshet.notes_made(), 'spare'), (pg_current_wal_insert_lsn() - '0/0')::bigint);
+  PERFORM freshet.tend_note(), freshet.store_position('spare');
   PERFORM setval(freshet.note_field(freshet.notes_made(), 'ticketer'), freshet.booted()), setval('freshet.ticketed', freshet.run_key());
 END
 $$;
