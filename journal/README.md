@@ -25,6 +25,7 @@ ones are in [docs/performance.md](../docs/performance.md).
 | [browser-jars](browser-jars.md) | How does a service know that a browser's cookies come back? |
 | [node-package](node-package.md), [python-package](python-package.md) | How do the packages read, and take tokens under an ORM? |
 | [python-ownership](python-ownership.md) | How does the Python package survive forks and signals? |
+| [python-cancelling](python-cancelling.md) | How does the Python wrapper end a late query of its own? |
 | [lost-sessions](lost-sessions.md), [node-sideline](node-sideline.md) | What if code loses its session, and how does a wrapper stay out of the driver's way? |
 | [tickets](tickets.md), [ticket-keepers](ticket-keepers.md), [ticket-writers](ticket-writers.md) | How can a token be taken inside the write's own transaction? |
 | [saved-rows](saved-rows.md) | How does a node keep its rows through a restart, and why are they right? |

@@ -40,5 +40,5 @@ Microseconds of processor time, in three runs of each version in turn, with Pyth
 | A `SELECT` and its commit in a session: client | 269, 276, 154 | 315, 465, 243 |
 | The same: backend | 99, 106, 73 | 150, 201, 125 |
 
-A write takes as many round trips as before. Its ticket's query now also [asks whether logged rows were written](bugs/J809.md), which is the only new work for its backend.
+A write takes as many round trips as before. Its ticket's query now also [asks whether logged rows were written](bugs/J809.md), which is the only new work for its backend, and has since [become cheaper](python-cancelling.md#the-tickets-survey).
 A session's transaction that only reads, and commits, takes [one round trip more](bugs/uescape-call.md).

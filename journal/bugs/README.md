@@ -569,6 +569,13 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [Y817](Y817.md): Under eventlet, a write committed and then raised
 - [Y818](Y818.md): A pool's ping counted as a write
 - [Y819](Y819.md): Stopped event loops were kept
+- [Y901](Y901.md): A committed write hung on a silent server
+- [Y902](Y902.md): The token's query stranded notifications
+- [Y903](Y903.md): One late packet hid a later write's loss
+- [Y904](Y904.md): The wrapper cancelled the application's statement
+- [Y905](Y905.md): A pool's thread wrote through a view unseen
+- [joined-watch](joined-watch.md): A Python watch could drop its session's writes
+- [t-strings](t-strings.md): Each t-string counted as a write
 - [python-cancelled-commit](python-cancelled-commit.md): A cancelled commit could hang
 - [python-cut-token](python-cut-token.md): Django's middleware cut a long token
 - [V806-node](V806-node.md): A Node.js watch brought lost writes back, repeated a loss, or gave a lost row

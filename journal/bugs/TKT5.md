@@ -13,7 +13,7 @@ With this and [TKT4](TKT4.md), `Session.Write` costs the backend 1.69, 1.77 and 
 
 To ask the WAL senders how far they are, as a token does, would be positive evidence. But it takes a third statement that PostgreSQL must plan, and we did not build it.
 
-**Test.** `TestACommitWhoseListOfStandbysIsEmptiedIsNotAcknowledged` in test/commit, also through PgBouncer.
+**Test.** `TestACommitWhoseListOfStandbysIsEmptiedIsNotAcknowledged` in test/commit, also through PgBouncer. For Python, `test_a_commit_whose_list_of_standbys_is_emptied_gets_no_ticket` is expected to fail.
 
 ## Tickets in SQL, Node.js and Python
 

@@ -12,13 +12,14 @@ They were taken for writes. `freshet.token` waited 10 s, and the next statement 
 ## Fix
 - A late query of the wrapper's is cancelled, and again each second that it runs on.
 - In a transaction the server says whether anything was written. If not, no token is asked for. A ticket is taken only for logged rows, whose commit waits anyway.
-- Under autocommit, a statement that only may have written gives its token a quarter of the timeout. After a late one, such statements take the strict part for 10 s, with no query.
 - A leading comment, and `to_char`, make no write.
+
+At first a statement that only may have written also got less time for its token, and none after a late one. That [hid lost writes](Y903.md), and was undone.
 
 We wanted `statement_timeout` in place of a cancellation. But `freshet.token` records its position only if it begins its query, and a timeout does not end a commit's wait for replicas.
 
 ## Cost
-While the replicas are down, such a `SELECT` under autocommit still waits 0.25 s, once in 10 s on each connection. For the ticket's check, see [the costs](../python-ownership.md#cost).
+While the replicas are down, a `SELECT` under autocommit that calls an unknown function still waits for `timeout`. For the ticket's check, see [the costs](../python-ownership.md#cost).
 
 ## Test
 `test_what_would_not_wait_for_stalled_replicas_does_not`.

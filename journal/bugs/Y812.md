@@ -10,7 +10,7 @@ Under psycopg 3.2.3, `notifies()` missed nearly all answers to a session's write
 psycopg's code, which read our query's result, took the notifications too.
 
 ## Fix
-After a commit the wrapper reads results itself, and leaves notifications in libpq. Its queries' notices no longer reach the application either.
+After a commit the wrapper reads results itself, and leaves notifications in libpq unless the application [has handlers](Y902.md). Its queries' notices no longer reach the application either.
 
 ## Cost
 `notifies()` can see such a notification up to 0.1 s late.

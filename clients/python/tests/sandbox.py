@@ -168,6 +168,18 @@ class Sandbox(ExitStack):
 
 
 @contextmanager
+def stalled_replicas(other: Db) -> Iterator[None]:
+    senders = other.execute("SELECT pid FROM pg_stat_replication WHERE sync_state <> 'async'").fetchall()
+    try:
+        for (pid,) in senders:
+            os.kill(pid, signal.SIGSTOP)
+        yield
+    finally:
+        for (pid,) in senders:
+            os.kill(pid, signal.SIGCONT)
+
+
+@contextmanager
 def other_database(box: Sandbox, token: str | None) -> Iterator[str]:
     """Gives the address of a database that has no freshet.token, or one with this body."""
     dsn = psycopg.conninfo.make_conninfo(box.dsn(), dbname="template1")

@@ -171,14 +171,37 @@ def test_a_silent_node_is_left_before_its_connection_is(pair: Pair, get: Get, mo
 def test_a_slow_node_gets_only_pings_until_it_is_prompt_again(
     pair: Pair, get: Get, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    # A crowded machine makes the far node late too, and the near one is then rightly asked.
-    judge = Link.judge
-    monkeypatch.setattr(Link, "judge", lambda link, at: judge(link, at) if link.addr == pair.near.addr else None)
+    judge, far = Link.judge, dict[Link, float]()
+
+    def judge_as_on_an_idle_machine(link: Link, at: float) -> None:
+        """There the far node gives each reply that it owes within 2 ms. At all other times it is judged as it is."""
+        if link.addr == pair.far.addr:
+            far.setdefault(link, link.probation.until)
+            at = min(at, link.quiet_since + 0.002) if link._owed else at
+        judge(link, at)
+
+    monkeypatch.setattr(Link, "judge", judge_as_on_an_idle_machine)
+    eventually("the far node is in good standing", lambda: get() and far and max(far.values()) < time.monotonic())
     pair.near.delay, pair.near.packets = 0.25, []
     eventually("it has been late often", lambda: get() and pair.near.delays >= 10)
     assert len(pair.near.packets) < 5
     pair.near.delay = 0
     eventually("it is read again", lambda: get() == {"from": "near"})
+    assert {link: link.probation.until for link in far} == far
+
+
+def test_a_session_that_no_join_makes_short_enough_is_refused_and_loses_no_part(pair: Pair, get: Get) -> None:
+    token = ",".join(f"f1.{shard}.1.1.1" for shard in range(5000))
+    with pair.cache.session(token) as session:
+        with pytest.raises(freshet.InvalidError, match="cannot be joined"):
+            get()
+        with pytest.raises(freshet.InvalidError, match="cannot be joined"):
+            next(iter(pair.cache.watch("t:1")))
+        assert session.token == token
+    assert b"f1." not in pair.near.last_get + pair.far.last_get
+    with pair.cache.session(longest := token[:32_768].rpartition(",")[0]):
+        assert get()
+    assert longest.encode() in pair.near.last_get + pair.far.last_get
 
 
 def test_a_refusal_gives_its_reason(pair: Pair, get: Get) -> None:

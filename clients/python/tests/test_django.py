@@ -2,6 +2,7 @@ import asyncio
 import builtins
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextvars import Context, copy_context
 from typing import Any
 
 import django
@@ -237,6 +238,23 @@ def test_a_thread_that_has_lost_the_session_misses_no_write(
             return HttpResponse(thread.submit(status_of, cache, trip).result())
 
     assert request(view).content == b"new"
+
+
+@pytest.mark.parametrize("has_finished_session", [False, True])
+@pytest.mark.parametrize("writes", [True, False])
+def test_a_transaction_that_is_adrift_is_asked_whether_it_wrote(
+    box: Sandbox, cache: freshet.Cache, writes: bool, has_finished_session: bool
+) -> None:
+    db = cache.wrap(box.db(autocommit=False))
+    with cache.session():
+        finished = copy_context()
+
+    def job() -> None:
+        db.execute("SELECT !! 3014::bigint" if writes else "SELECT 1")
+        db.commit()
+
+    response = request(lambda: (finished if has_finished_session else Context()).run(job))
+    assert kinds(response["Freshet-Token"]) == ({"strict"} if writes else set())
 
 
 def test_a_connection_that_cannot_be_wrapped_fails_each_request(

@@ -9,7 +9,19 @@ from contextlib import suppress
 import pytest
 
 import freshet
-from sandbox import FRESHET, PUT, Sandbox, astatus_of, eventually, eventually_beside, free_addr, retried, status_of
+from sandbox import (
+    FRESHET,
+    PATIENCE,
+    PUT,
+    Sandbox,
+    astatus_of,
+    eventually,
+    eventually_beside,
+    free_addr,
+    retried,
+    stalled_replicas,
+    status_of,
+)
 
 
 @pytest.mark.parametrize("copies", ["2", "all"])
@@ -47,6 +59,33 @@ def test_sessions_see_their_writes_while_the_nearest_node_is_frozen_killed_and_r
                 go_on()
             finally:
                 done.set()
+
+
+class AcknowledgedError(Exception):
+    """A commit that no replica has was treated as any other."""
+
+
+@pytest.mark.xfail(strict=True, raises=AcknowledgedError, reason="journal/bugs/TKT5.md")
+def test_a_commit_whose_list_of_standbys_is_emptied_gets_no_ticket() -> None:
+    with Sandbox("--shards", "1", "--nodes", "1") as box, ThreadPoolExecutor(1) as thread:
+        cache, other = box.connect(), box.db()
+        db = cache.wrap(box.db(autocommit=False))
+
+        def gets_ticket() -> bool:
+            with cache.session() as session:
+                db.execute(PUT, [1, "new"])
+                db.commit()
+            return session.token.startswith("f2.")
+
+        eventually("a commit gets a ticket", gets_ticket)
+        waits = "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query = 'COMMIT' AND pid = %s"
+        with stalled_replicas(other):
+            commit = thread.submit(gets_ticket)
+            eventually("the commit waits", lambda: other.execute(waits, [db.info.backend_pid]).rowcount)
+            other.execute("ALTER SYSTEM SET synchronous_standby_names = ''")
+            other.execute("SELECT pg_reload_conf()")
+            if commit.result(PATIENCE):
+                raise AcknowledgedError
 
 
 def test_a_write_that_a_failover_undoes_is_reported_once() -> None:

@@ -1,13 +1,11 @@
 """No statement fails, waits or changes its result because it is wrapped."""
 
 import asyncio
-import os
 import random
 import re
-import signal
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import closing
 from typing import Any
 
 import psycopg
@@ -18,7 +16,19 @@ from sqlalchemy.ext.asyncio import create_async_engine
 
 import freshet
 from interrupts import Lines, time_is_up
-from sandbox import PATIENCE, PUT, ROOT, Db, Sandbox, eventually, kinds, other_database, run_green, status_of
+from sandbox import (
+    PATIENCE,
+    PUT,
+    ROOT,
+    Db,
+    Sandbox,
+    eventually,
+    kinds,
+    other_database,
+    run_green,
+    stalled_replicas,
+    status_of,
+)
 
 STATEMENTS = """BEGIN|BEGIN ISOLATION LEVEL SERIALIZABLE|BEGIN READ ONLY|COMMIT|END|ROLLBACK|COMMIT AND CHAIN
 SAVEPOINT a|ROLLBACK TO a|RELEASE a|SAVEPOINT freshet_commit|;|nonsense|SELECT 1 / 0|TABLE rows ORDER BY 1
@@ -118,18 +128,6 @@ def test_an_exception_at_any_line_reaches_the_caller_and_hides_no_commit(
         assert db.execute("SELECT 2").fetchall() == [(2,)]
         db.rollback()
     assert len(lines.tried) > 80
-
-
-@contextmanager
-def stalled_replicas(other: Db) -> Iterator[None]:
-    senders = other.execute("SELECT pid FROM pg_stat_replication WHERE sync_state <> 'async'").fetchall()
-    try:
-        for (pid,) in senders:
-            os.kill(pid, signal.SIGSTOP)
-        yield
-    finally:
-        for (pid,) in senders:
-            os.kill(pid, signal.SIGCONT)
 
 
 @pytest.mark.parametrize("autocommit", [True, False])

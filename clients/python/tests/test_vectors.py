@@ -2,6 +2,7 @@ import json
 import pickle
 import random
 from datetime import date, datetime, timedelta, timezone
+from types import SimpleNamespace
 from typing import Any
 from uuid import UUID
 
@@ -9,7 +10,7 @@ import pytest
 from django.http.response import ResponseHeaders
 
 import freshet
-from freshet import _http, _join, _statements, _tokens, _wire
+from freshet import _http, _join, _operations, _statements, _tokens, _wire
 from sandbox import ROOT
 
 VECTORS = json.loads((ROOT / "clients/testdata/vectors.json").read_text())
@@ -122,6 +123,32 @@ def test_a_ping_or_a_leading_comment_is_no_write(sql: str) -> None:
 @pytest.mark.parametrize("sql", ["/* a /* b */ SELECT */ CALL c", "/* update */ TABLE t", "/* SELECT 1 */ CALL c"])
 def test_a_leading_comment_hides_no_write(sql: str) -> None:
     assert _statements.may_write(sql)
+
+
+class Template(list[Any]):
+    """Stands for a t-string, which needs Python 3.14."""
+
+    interpolations = ()
+
+
+def interpolated(value: object, format_spec: str = "") -> SimpleNamespace:
+    return SimpleNamespace(value=value, format_spec=format_spec)
+
+
+@pytest.mark.parametrize(
+    ("pieces", "writes"),
+    [
+        (["SELECT * FROM ", interpolated("t", "i"), " WHERE a = ", interpolated("update")], False),
+        ([interpolated(Template(["SELECT ", interpolated(1, "l")]), "q")], False),
+        (["SELECT ", interpolated("count", "i"), "(1)"], True),
+        (["SELECT ", interpolated(Template(["book(1)"]), "q")], True),
+        (["DELETE FROM t WHERE a = ", interpolated(1)], True),
+    ],
+)
+def test_a_t_string_is_judged_by_its_text(pieces: list[Any], writes: bool) -> None:
+    text = _operations._text(Template(pieces), None)  # type: ignore[arg-type]
+    assert text
+    assert _statements.may_write(text) == writes
 
 
 def test_a_session_is_shortened_by_one_caller_at_a_time() -> None:

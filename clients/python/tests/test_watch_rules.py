@@ -15,11 +15,12 @@ import freshet
 from freshet import _wire as wire
 from freshet._cluster import Known
 from freshet._link import Link, Options
+from freshet._requests import RequestTokens
 from freshet._skew import Skew
 from freshet._tokens import Tokens
 from freshet._watch_wire import Event, parse_changes
 from freshet._watcher import Watcher, _Set
-from sandbox import PATIENCE, eventually
+from sandbox import PATIENCE, eventually, kinds
 from test_dispatch import FakeNode, Pair, pair
 
 __all__ = ["pair"]
@@ -136,6 +137,30 @@ def test_a_watchs_row_replaces_the_part_of_its_last(node: Any) -> None:
         fake.news.append((wire.FOUND, f"f1.0.1.1.{lsn}".encode()))
         assert next(updates).row
     assert tokens.text == "f1.0.1.1.7"
+
+
+def test_a_watchs_row_replaces_no_write_that_was_joined_with_its_last() -> None:
+    tokens = Tokens()
+    sent = tokens.begin()
+    tokens.add(",".join(f"f1.0.1.1.{lsn:x}" for lsn in range(0x1000, 0x1000 + 2280)))
+    for lsn in (1, 2):
+        sent = tokens.follow(sent, ",".join(f"f1.{shard}.1.1.{lsn}" for shard in range(1, 20))) or sent
+        assert f"f1.0.1.1.{0x1000 + 2279:x}" in tokens.text.split(",")
+        assert len(tokens.text) < 1000
+
+
+def test_a_row_of_a_watch_that_is_adrift_makes_open_requests_strict() -> None:
+    node, request = FakeNode("only"), RequestTokens("")
+    try:
+        with node.server, freshet.connect(node.addr, timeout=PATIENCE) as cache:
+            watch = cache.watch("t:1")
+            updates = (each for each in watch if not each.error)
+            assert (next(updates).row, request.text) == ({"from": "only"}, "")
+            node.news.append((wire.FOUND, A.encode()))
+            next(update for update in updates if A in watch._tokens.text)
+            assert kinds(request.text) == {"strict"}
+    finally:
+        request.finish()
 
 
 def test_a_watch_sends_all_of_its_session_before_it_reports_a_loss(node: Any) -> None:

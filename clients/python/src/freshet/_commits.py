@@ -16,36 +16,22 @@ from psycopg.abc import PQGen
 from psycopg.pq import TransactionStatus
 
 from ._interrupts import is_interrupt
-from ._operations import ENDINGS, SETTERS, Connection, Operation, describe, name_of
-from ._own_queries import LateError, OwnQueries
+from ._operations import ENDINGS, SETTERS, Connection, Counter, Operation, describe, name_of
+from ._own_queries import OwnQueries
 from ._requests import is_adrift, note_stray
+from ._tickets import UNWRITTEN, WHETHER_WRITTEN, Ticketer
 from ._tokens import Tokens, current
 
 _log = logging.getLogger("freshet")
 
-_UNWRITTEN = "unwritten"
-_ASK = b"SAVEPOINT freshet_commit; "
-_ASK += b"SELECT CASE WHEN pg_catalog.pg_current_xact_id_if_assigned() IS NULL THEN 'unwritten'"
-_WHETHER_WRITTEN = _ASK + b" END"
-_TICKET = _ASK + (
-    b" WHEN (SELECT pg_catalog.bool_and(relpersistence = 'p') FROM pg_catalog.pg_class"
-    b" WHERE oid >= 16384 AND relkind = 'r' AND pg_catalog.pg_stat_get_xact_tuples_inserted(oid)"
-    b" + pg_catalog.pg_stat_get_xact_tuples_updated(oid) + pg_catalog.pg_stat_get_xact_tuples_deleted(oid) > 0)"
-    b" THEN freshet.try_ticket() END"
-)
-"""A ticket makes a commit wait for replicas, so only a transaction that has written logged rows gets one."""
 _RETREAT = b"ROLLBACK TO freshet_commit; "
 _RETREAT += b"SELECT EXTRACT(epoch FROM pg_catalog.current_setting('statement_timeout')::pg_catalog.interval)"
 _UNDO = b"ROLLBACK AND CHAIN"
 """It leaves an empty transaction for the application's COMMIT, by which psycopg keeps its own books."""
-_PATIENCE = 16
-"""A connection that has had so many commits in a row with no ticket asks only at every so many, to save round trips."""
 _TOKEN = b"SELECT freshet.token()"
 _DURABLE_TOKEN = b"SET LOCAL synchronous_commit = on; " + _TOKEN
 """Under synchronous_commit = off, this waits until the commit is durable. No read would show it sooner."""
 _BACKEND_PID = b"SELECT pg_catalog.pg_backend_pid()"
-_RESPITE = 10.0
-"""For so many seconds after a late token, only a statement that plainly writes asks for one."""
 
 _IN_BLOCK = (TransactionStatus.INTRANS, TransactionStatus.INERROR)
 
@@ -79,6 +65,12 @@ class Commits:
         """A statement's text or the server says that the writers did write."""
         self._readers: set[Tokens] = set()
         """The sessions whose queries in this transaction looked like reads."""
+        self._has_stray_reader = False
+        """So did those of code that is adrift."""
+        self._has_changed_rows = False
+        """A statement's count of rows says so."""
+        self._counter: Counter | None = None
+        """The last statement's. In a pipeline its count comes with a later operation."""
         self._operation = Operation()
         self._in_pipeline = False
         """Whether the operation began in pipeline mode."""
@@ -86,32 +78,33 @@ class Commits:
         """The pipeline has been given a COMMIT, whose result may come with any later operation."""
         self._pooled: bool | None = None
         self._token_query = _TOKEN
-        self._commits_with_no_ticket = 0
-        self._late_at = -inf
+        self._ticketer = Ticketer()
         self._is_asking = False
         """A query of ours may have spoiled the application's open transaction."""
 
     @property
     def is_concerned(self) -> bool:
         """Whether an operation must go through around."""
-        has_work = self._writers or self._readers or self._has_stray or self._own.unfinished or self._is_asking
-        return bool(has_work or current.get() or is_adrift(None))
+        has_work = self._writers or self._readers or self._has_stray or self._has_stray_reader
+        return bool(has_work or self._own.unfinished or self._is_asking or current.get() or is_adrift(None))
 
     async def around(self, gen: PQGen[object], run: Run) -> object:
         if self._is_asking:  # A second exception has stopped the undoing.
             self._give_up()
         if self._own.unfinished and not self._shields(gen):
             await self._own.finish()
+            self._own.hand_on_notifications()
         if self._shields(gen):
             return None
         self._begin(gen)
         try:
             ticket = await self._before_commit(run) if self._operation.commits else None
             self._own.notices.wait_was_cancelled = False
-            began = monotonic()
             result = await run()
+            if self._counter and (cursor := self._counter()):
+                self._has_changed_rows |= cursor.rowcount > 0
             if self._succeeded(ticket):
-                await self._after_commit(monotonic() - began)
+                await self._after_commit()
         except BaseException:
             self._failed()
             raise
@@ -132,7 +125,10 @@ class Commits:
         self._operation = operation
         self._commit_is_piped = self._in_pipeline and (self._commit_is_piped or operation.commits)
         if status == TransactionStatus.IDLE:
-            self._readers.clear()
+            self._forget_readers()
+        if operation.is_statement:
+            self._counter = operation.counter if session else None
+        self._has_stray_reader |= operation.is_query and not operation.may_write and is_adrift(session)
         if operation.may_write:
             self._has_stray |= is_adrift(session)
             self._is_written |= operation.is_write and session is not None
@@ -141,31 +137,25 @@ class Commits:
 
     async def _before_commit(self, run: Run) -> str | None:
         """Asks whether the transaction has written, and returns its ticket if it gets one."""
-        if not self._writers and not self._readers:
+        if not self._writers and not self._readers and (self._has_stray or not self._has_stray_reader):
             return None
         is_open = self._pgconn.transaction_status == TransactionStatus.INTRANS and not self._in_pipeline
         query = self._question() if is_open and self._operation.only_commits else None
         answer = await self._ask_in_block(query, run) if query else None
-        if answer != _UNWRITTEN:
+        if answer != UNWRITTEN:
             self._writers |= self._readers
+            self._has_stray |= self._has_stray_reader
             self._is_written |= query is not None
         elif not self._is_written:
             self._give(None)  # A function may be a retry that has found its write done.
             self._forget()
-        self._readers.clear()
-        if answer in (None, _UNWRITTEN):
-            return None
-        self._commits_with_no_ticket = 0
-        return answer
+        self._forget_readers()
+        return self._ticketer.ticket_in(answer)
 
     def _question(self) -> bytes | None:
         if not self._writers:
-            return _WHETHER_WRITTEN
-        misses = self._commits_with_no_ticket
-        self._commits_with_no_ticket += self._is_written
-        if misses < _PATIENCE or misses % _PATIENCE == 0:
-            return _TICKET
-        return None if self._is_written else _WHETHER_WRITTEN
+            return WHETHER_WRITTEN
+        return self._ticketer.question(is_written=self._is_written, changed_rows=self._has_changed_rows)
 
     async def _ask_in_block(self, query: bytes, run: Run) -> str | None:
         """Raises only what the COMMIT itself could have met: a broken connection, a cancellation or an interrupt."""
@@ -186,7 +176,7 @@ class Commits:
     async def _ask_or_retreat(self, query: bytes) -> str | None:
         began = monotonic()
         try:  # Only a ticket can wait for a lock.
-            return await self._own.ask(query, self._terms.timeout if query == _TICKET else inf)
+            return await self._own.ask(query, inf if query == WHETHER_WRITTEN else self._terms.timeout)
         except Exception as error:
             if is_interrupt(error) or self._own.is_broken:
                 raise
@@ -249,24 +239,21 @@ class Commits:
         if status in (TransactionStatus.IDLE, TransactionStatus.UNKNOWN) and not self._in_pipeline:
             self._forget()
 
-    async def _after_commit(self, took: float) -> None:
+    async def _after_commit(self) -> None:
         """Gives the writers a token for all that the connection has committed, or else the strict part."""
-        timeout, token = self._terms.timeout, None
-        if not self._is_written:  # Had the statement written, it would have waited for the replicas as a token does.
-            timeout = min(timeout, max(timeout / 4, 4 * took))
+        token = None
         try:
-            if self._writers and (self._is_written or monotonic() > self._late_at + _RESPITE):
-                token = await self._take_token(timeout)
+            if self._writers:
+                token = await self._take_token(self._terms.timeout)
                 self._give(token)
         except Exception as error:
             if is_interrupt(error):
                 raise
-            if isinstance(error, LateError):
-                self._late_at = monotonic()
             _log.info("a committed write got no token, so its session reads strictly for 2 s: %r", error)
         if not token or self._pooled:  # A pooler may have sent our query to another server than the one that committed.
             self._give(None)
         self._forget()
+        self._own.hand_on_notifications()
 
     async def _take_token(self, timeout: float) -> str:
         if self._operation.ends_pipeline and (pipeline := self._operation.ends_pipeline()):
@@ -302,4 +289,9 @@ class Commits:
 
     def _forget(self) -> None:
         self._writers.clear()
-        self._has_stray = self._is_written = False
+        self._has_stray = self._is_written = self._has_changed_rows = False
+        self._counter = None
+
+    def _forget_readers(self) -> None:
+        self._readers.clear()
+        self._has_stray_reader = False

@@ -6,6 +6,7 @@ so a release that renames them costs tokens and strict reads, but no promise.
 
 import inspect
 import weakref
+from collections.abc import Iterable
 from functools import lru_cache
 from typing import Any, NamedTuple
 
@@ -14,7 +15,7 @@ from psycopg import sql
 from psycopg.abc import PQGen
 
 from ._interrupts import is_interrupt
-from ._statements import is_plain_commit, is_query, is_write, may_commit, may_write
+from ._statements import counts_changes, is_plain_commit, is_query, is_write, may_commit, may_write
 
 _MAX_REMEMBERED_BYTES = 8 << 10
 
@@ -26,6 +27,7 @@ _PLUMBING = {"_enter_gen", "_sync_gen", "_fetch_gen", "_scroll_gen", "_close_gen
 _PLUMBING |= {"copy_to", "copy_end", "_read_gen", "_read_row_gen", "_end_copy_out_gen", "_tpc_begin_gen"}
 
 Connection = psycopg.Connection[Any] | psycopg.AsyncConnection[Any]
+Counter = weakref.ref[psycopg.Cursor[Any] | psycopg.AsyncCursor[Any]]
 
 
 class Operation(NamedTuple):
@@ -34,6 +36,9 @@ class Operation(NamedTuple):
     """However it looks, it may write through a view, an operator or a function."""
     may_write: bool = False
     is_write: bool = False
+    counts_changes: bool = False
+    counter: Counter | None = None
+    """The cursor whose rowcount will say how many rows it has changed."""
     commits: bool = False
     """It may commit a transaction block."""
     only_commits: bool = False
@@ -66,7 +71,10 @@ def describe(gen: PQGen[object], connection: Connection) -> Operation:
     text = _text(arguments.get("query", arguments.get("statement")), connection) if name in _STATEMENTS else None
     if text is None:
         return Operation(may_write=True, is_write=True, commits=True)
-    return _remembered_statement(text) if len(text) < _MAX_REMEMBERED_BYTES else _statement(text)
+    operation = _remembered_statement(text) if len(text) < _MAX_REMEMBERED_BYTES else _statement(text)
+    if operation.counts_changes and isinstance(owner, psycopg.Cursor | psycopg.AsyncCursor):
+        return operation._replace(counter=weakref.ref(owner))
+    return operation
 
 
 def _statement(text: str) -> Operation:
@@ -75,6 +83,7 @@ def _statement(text: str) -> Operation:
         is_query=is_query(text),
         may_write=may_write(text),
         is_write=is_write(text),
+        counts_changes=counts_changes(text),
         commits=may_commit(text),
         only_commits=is_plain_commit(text),
         rolls_back=text.strip("; \n").lower() == "rollback",
@@ -93,4 +102,14 @@ def _text(query: object, connection: Connection) -> str | None:
                 raise
     if isinstance(query, bytes):
         return query.decode("latin-1")
+    if isinstance(query, Iterable) and hasattr(query, "interpolations"):  # A t-string.
+        pieces = [piece if isinstance(piece, str) else _interpolated(piece, connection) for piece in query]
+        return None if None in pieces else "".join(filter(None, pieces))
     return query if isinstance(query, str) else None
+
+
+def _interpolated(piece: Any, connection: Connection) -> str | None:
+    """Only the format q brings SQL. A name may be any function's."""
+    if piece.format_spec == "q" or isinstance(piece.value, sql.Composable):
+        return _text(piece.value, connection)
+    return '"name"' if piece.format_spec == "i" else "$1"

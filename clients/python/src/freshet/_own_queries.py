@@ -16,11 +16,15 @@ from psycopg.pq import DiagnosticField, ExecStatus, TransactionStatus
 from psycopg.pq.abc import PGconn, PGresult
 from psycopg.waiting import Ready, Wait
 
+from ._cancel import Request, start_cancelling
 from ._interrupts import is_interrupt
 from ._operations import Connection
 from ._owner import wait_for
 
 _NAP = 1.0
+_GLANCE = 0.01
+_RECEIPT = 10.0
+"""How long a request to cancel may stay unanswered after its query has ended."""
 
 
 class LateError(Exception):
@@ -50,7 +54,11 @@ class OwnQueries:
         self._pgconn = connection.pgconn
         self.notices = self._pgconn.notice_handler = Notices(self._pgconn.notice_handler)
         self.unfinished = False
-        """A query has not ended: it was interrupted, the server is silent, or the connection broke during it."""
+        """A query has not ended: it was interrupted, the server is silent, or the connection broke during it.
+
+        It also counts as running while a request to cancel it is on its way, which could hit the next statement.
+        """
+        self._request: Request | None = None
 
     @property
     def is_broken(self) -> bool:
@@ -74,34 +82,66 @@ class OwnQueries:
         return bytes(value).decode("latin-1") if value else None
 
     async def finish(self, timeout: float = inf) -> None:
-        """Cancels an unfinished query, and awaits its end.
+        """Cancels an unfinished query, and awaits its end and that of the request.
 
-        The query counts as running until the server has taken the cancellation, so that cannot hit the next statement.
+        If the request alone stays unanswered, the connection can never be used safely again, and is closed.
         """
         deadline = monotonic() + timeout
         try:
-            while True:  # A backend that has yet to read the query ignores a cancellation.
-                if self._pgconn.transaction_status == TransactionStatus.ACTIVE and not await self._cancel(timeout):
+            if not await self._end_query(deadline):
+                return
+            if (request := self._request) and request.is_sent:
+                await self._pursue(request, min(deadline, monotonic() + _RECEIPT))
+                if request.events and monotonic() >= deadline:
                     return
-                if await self._drive(_results(self._pgconn), min(deadline - monotonic(), _NAP)) is not None:
-                    break
-                if monotonic() >= deadline:
-                    return
+                if request.events:
+                    self._pgconn.finish()
         except psycopg.Error as error:  # The application's next operation will find the connection broken.
             if is_interrupt(error):
                 raise
+        self._drop_request()
         self.unfinished, self.notices.are_ours = self.is_broken, False
 
-    async def _cancel(self, timeout: float) -> bool:
-        """Returns False if the request may still be on its way."""
-        try:
-            if cancelling := self._connection.cancel_safe(timeout=0 if timeout == inf else timeout):
-                await cancelling
-        except psycopg.Error as error:
-            if is_interrupt(error):
-                raise
-            return not isinstance(error, psycopg.errors.CancellationTimeout)
+    def hand_on_notifications(self) -> None:
+        """Calls the application's handlers for those that our queries took off the socket, where it may wait for them.
+
+        With no handler they stay in libpq, for notifies() to find. Some releases of psycopg would drop them.
+        """
+        if getattr(self._connection, "_notify_handlers", True) and not self.is_broken:
+            while (handler := self._pgconn.notify_handler) and (notification := self._pgconn.notifies()):
+                handler(notification)
+
+    async def _end_query(self, deadline: float) -> bool:
+        """A backend that has yet to read the query ignores a request, so another follows. Never are two on the way."""
+        patience, again_at = 0.0, 0.0
+        while await self._drive(_results(self._pgconn), min(patience, deadline - monotonic())) is None:
+            if monotonic() >= deadline:
+                return False
+            if not (self._request and self._request.events) and monotonic() >= again_at:
+                self._drop_request()
+                self._request, again_at = start_cancelling(self._pgconn), monotonic() + _NAP
+            if self._request:
+                await self._pursue(self._request, min(deadline, monotonic() + _GLANCE))
+            patience = 0 if self._request and self._request.events else again_at - monotonic()
         return True
+
+    async def _pursue(self, request: Request, deadline: float) -> None:
+        while request.events:
+            left = deadline - monotonic()
+            if await self._wait(request.descriptor, request.events, left):
+                request.step()
+            elif left <= 0:
+                return
+
+    def _drop_request(self) -> None:
+        request, self._request = self._request, None
+        if request:
+            request.close()
+
+    async def _wait(self, descriptor: int, events: int, timeout: float) -> int:
+        if self._is_blocking:
+            return wait_for(descriptor, events, min(timeout, _NAP))
+        return await _await_ready(descriptor, events, min(timeout, _NAP))
 
     async def _drive(self, gen: PQGen[list[PGresult]], timeout: float) -> list[PGresult] | None:
         deadline = monotonic() + timeout
@@ -109,11 +149,7 @@ class OwnQueries:
             events = next(gen)
             while True:
                 left = deadline - monotonic()
-                if self._is_blocking:
-                    ready = wait_for(self._pgconn.socket, events, min(left, _NAP))
-                else:
-                    ready = await _await_ready(self._pgconn.socket, events, min(left, _NAP))
-                if ready:
+                if ready := await self._wait(self._pgconn.socket, events, left):
                     events = gen.send(Ready(ready))
                 elif left <= 0:
                     return None
@@ -123,7 +159,7 @@ class OwnQueries:
 
 
 def _results(pgconn: PGconn) -> PQGen[list[PGresult]]:
-    """Unlike psycopg's own, this leaves notifications in libpq, for the application's next operation to take."""
+    """Unlike psycopg's own, this leaves notifications in libpq, and calls none of the application's code."""
     while pgconn.flush():
         yield Wait.RW
         pgconn.consume_input()

@@ -11,9 +11,9 @@ from typing import Any, TypeVar
 from . import _wire as wire
 from ._calls import Answer, Batch, Call, Outcome
 from ._errors import FreshetError, InvalidError, RefusedError, UnavailableError, WriteLostError
-from ._requests import note_stray
+from ._requests import note_stray_row
 from ._rows import Tables, parse_row
-from ._tokens import Sent, Tokens, is_strict_part, parts_of
+from ._tokens import Sent, Tokens
 
 T = TypeVar("T")
 Steps = Generator[list[Call], list[Outcome], T]
@@ -72,8 +72,7 @@ def read(
 def astray(steps: Steps[T], tokens: Tokens) -> Steps[T]:
     """Is a read by code that is adrift. The request that it may belong to must not go back behind its rows."""
     rows = yield from steps
-    if not all(map(is_strict_part, parts_of(tokens.text))):
-        note_stray()
+    note_stray_row(tokens.text)
     return rows
 
 

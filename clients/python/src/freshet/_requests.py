@@ -7,7 +7,7 @@ request's. So its reads are strict, and what it writes or sees makes every open 
 import os
 from weakref import ref
 
-from ._tokens import Sent, Tokens
+from ._tokens import Sent, Tokens, is_strict_part, parts_of
 
 _open: set["ref[RequestTokens]"] = set()
 """A request whose response is dropped unsent leaves when it is freed."""
@@ -42,6 +42,12 @@ def note_stray() -> None:
     """Says that code which is adrift has written, or has seen a row that some nodes may lack."""
     global _last_stray
     _last_stray = object()
+
+
+def note_stray_row(token: str) -> None:
+    """Says that code which is adrift has a row that came with this token."""
+    if not all(map(is_strict_part, parts_of(token))):
+        note_stray()
 
 
 os.register_at_fork(after_in_child=_open.clear)

@@ -22,6 +22,7 @@ _comment = re.compile(r"--|/\*")
 _committing_word = re.compile(r"\b(?:commit|end)\b", _FLAGS)
 _plain_commit = re.compile(r"\s*(?:commit|end)(?:\s+(?:work|transaction))?[\s;]*", _FLAGS)
 _query_start = re.compile(r"[\s(]*(?:select|with|insert|update|delete|merge)\b", _FLAGS)
+_change_start = re.compile(r"(?:insert|update|delete|merge)\b", _FLAGS)
 _select_start = re.compile(r"[\s(]*(?:select|values|table)\b", _FLAGS)
 _changing_word = re.compile(r"\b(?:insert|update|delete|merge|truncate|copy|call|do|alter|prepared)\b", _FLAGS)
 _second_statement = re.compile(r";\s*\S")
@@ -48,9 +49,14 @@ def is_query(sql: str) -> bool:
 
 
 def is_write(sql: str) -> bool:
-    """Whether a text plainly writes. One that only may is not worth a long wait for its token."""
+    """Whether a text plainly writes."""
     is_one_select = _select_start.match(_bare(sql)) and not _second_statement.search(sql)
     return not is_one_select and bool(_changing_word.search(sql))
+
+
+def counts_changes(sql: str) -> bool:
+    """Whether a text's count of rows is of those that it has changed."""
+    return bool(_change_start.match(_bare(sql)))
 
 
 def may_write(sql: str) -> bool:

@@ -71,7 +71,7 @@ class Sent(NamedTuple):
 
 
 class _State(NamedTuple):
-    """Each change makes a new one, with the next version."""
+    """Each change makes a new one, with a higher version."""
 
     version: int
     parts: Mapping[str, int]
@@ -88,6 +88,7 @@ class _State(NamedTuple):
         if len(text) > MAX_BYTES:
             parts = dict.fromkeys(joined(parts, MAX_BYTES // 2), version)
             text = ",".join(parts)
+            version += 1  # They now stand for older parts too, so they must not pass for what this change has added.
         return _State(version, parts, text, self.lost, self.last_loss)
 
     def answered(self, sent: Sent, parts: Iterable[str]) -> "_State":

@@ -10,7 +10,7 @@ from ._errors import InvalidError, NotCurrentError, WriteLostError
 from ._interrupts import is_interrupt
 from ._join import joined
 from ._owner import RetiredError
-from ._requests import is_adrift
+from ._requests import is_adrift, note_stray_row
 from ._tokens import MAX_BYTES, Sent, Tokens, parts_of, sendable
 from ._waiting import Gate
 from ._watched import News, Update, Watched
@@ -58,6 +58,7 @@ class Watch:
         watcher()
         self._find_watcher = watcher
         self._key = key
+        self._session = tokens
         self._tokens = tokens or Tokens()
         """A watch outside a session is one by itself."""
         if is_adrift(tokens):
@@ -167,6 +168,8 @@ class Watch:
                 self._leave_seat(self._own_parts(), news.believed_until)
                 return None
             self._sent, self._loss_is_due = sent, False
+            if is_adrift(self._session):
+                note_stray_row(news.token)
             if self._grown:
                 self._grown(self._tokens)
             return Update(news.parse())
