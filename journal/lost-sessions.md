@@ -11,14 +11,15 @@ We cannot list such libraries. Nor can the package tell code that has lost its s
 | Restore the session when the request's fields are touched, with `enterWith` | Not built. The session would leak into the rest of the stranger's callback. |
 | Give a stray write's token to all open requests | They would be told of its loss. |
 | **Run each of Express's layers in its request's session** | Chosen. It is exact, but only for Express, and only until a handler calls such a library. |
-| **While a request is open, stray reads are strict, and stray writes give all open requests the strict part** | Chosen for the rest. One counter does it, which a request compares whenever its token is taken. |
+| **While a session is open, stray reads are strict, and stray writes give all open sessions the strict part** | Chosen for the rest. One counter does it, which a session compares whenever its token is taken. At first only requests counted, which [left jobs out](bugs/J904.md). |
 | **Give the strict part to each other session that a write's result wakes** | Chosen for a queue that runs a write in a stranger's open session. V8's promise hook is on until the promise jobs have run out, and only while another session is open. |
 
 A stray read that is answered with a token counts as a write, or the user could go back. A finished session counts as none, since a socket keeps the context that opened it.
+A stray read is [refused while an open session has a lost write](bugs/J903.md).
 
 ## What it costs
 
-A process that mixes requests with steady writes outside any session has all of its users read strictly. Running those writes in `cache.session` ends that.
+A process that mixes sessions with steady work outside any has most of its reads be strict. Running that work in `cache.session` ends that.
 
 ## What is left
 

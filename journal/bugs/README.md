@@ -549,6 +549,14 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [J815](J815.md): A streamed page took its session back
 - [J816](J816.md): The Node.js middleware cut a long token's newest parts
 - [J817](J817.md): A query's object with private fields failed when wrapped
+- [J901](J901.md): The Node.js middleware broke a hijacked response
+- [J902](J902.md): `writeHeader` sent no token
+- [J903](J903.md): A read that had lost its session hid a lost write
+- [J904](J904.md): A job's session missed a write that a queue ran
+- [query-timeout-token](query-timeout-token.md): A `pg.Query` timed out while it waited for its token
+- [late-cancel](late-cancel.md): A late request to cancel hit the next statement in Node.js
+- [unanswered-request](unanswered-request.md): A request with no response stayed open for good
+- [cursor-commit](cursor-commit.md): A test left out cursors whose commit fails
 - [F164](F164.md): Under a tracer, Django's connections stayed unwrapped
 - [V807](V807.md): A Python watch brought lost parts back, or reported a loss twice
 - [V809](V809.md): A watch that went on after a fork was silent for ever

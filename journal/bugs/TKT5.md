@@ -19,6 +19,8 @@ To ask the WAL senders how far they are, as a token does, would be positive evid
 
 These writers cannot tell: nothing of ours runs in the backend after the wait. The same goes for one that overlooks the warning of a cancelled wait. So the nodes must be right about a ticket whose commit only the primary has.
 
+In Node.js, "a commit whose list of standbys is emptied gets no ticket" (clients/node/test/writes.test.ts) shows it, and is expected to fail.
+
 We had thought that such a session would merely get `LOST` after a failover. The simulator showed an older row before that:
 
 1. The list is emptied, the commit returns, and the primary dies before its next probe.

@@ -114,7 +114,7 @@ export class Cache {
   async shardOf(key: string, options?: Pick<ReadOptions, "timeoutMs">): Promise<number> {
     const terms = this.terms(options, 0);
     if (terms instanceof FreshetError) throw terms;
-    return (await read(this.dispatcher, key, { ...terms, mode: Mode.ShardOf, tokens: undefined })) as number;
+    return (await read(this.dispatcher, key, { ...terms, mode: Mode.ShardOf, tokens: undefined, isAdrift: false })) as number;
   }
 
   /** Runs some work in a new session, which follows it through every await and callback. With a token, it resumes that one's session. */
@@ -167,7 +167,8 @@ export class Cache {
     const tokens = Scope.ofReader();
     if (options?.causal) tokens?.beStrictIfAdrift();
     const began = performance.now();
-    const usual = !tokens ? Mode.Bounded : tokens.isAdrift ? Mode.Strict : Mode.Session;
-    return { mode: options?.strict ? Mode.Strict : options?.causal ? Mode.Causal : usual, lot, tokens, began, deadline: began + timeoutMs };
+    const isAdrift = tokens?.isAdrift ?? false;
+    const usual = !tokens ? Mode.Bounded : isAdrift ? Mode.Strict : Mode.Session;
+    return { mode: options?.strict ? Mode.Strict : options?.causal ? Mode.Causal : usual, lot, tokens, isAdrift, began, deadline: began + timeoutMs };
   }
 }

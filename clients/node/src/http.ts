@@ -4,7 +4,7 @@ import type { EventEmitter } from "node:events";
 import type { IncomingMessage, OutgoingHttpHeaders, ServerResponse } from "node:http";
 import { cover, isNote, withoutKey } from "./cover.js";
 import { sessions, tieLayers } from "./express.js";
-import { amendHead, beforeHead, onEnd } from "./response.js";
+import { amendHead, beforeHead, onClose, onEnd } from "./response.js";
 import { current, Scope } from "./session.js";
 import { except, isStrictPart, isWellFormed, partsOf, type Sent, strictPart, type Tokens } from "./tokens.js";
 
@@ -52,6 +52,7 @@ function answerWith(tokens: Scope, received: string, request: IncomingMessage, r
   beforeHead(response, () => {
     // A reverse proxy has passed the request's header on, and put the other service's in the response.
     merge(tokens, received, sent, request.method, (name) => (response.hasHeader(name) ? text(response.getHeader(name)) : null));
+    if (response.statusCode >= 500) tokens.acceptLoss();
     // The token no longer has the lost part, so this is the only response that can tell of it.
     if (tokens.toldOfLoss && response.statusCode >= 500) [response.statusCode, response.statusMessage] = [409, "Conflict"];
     const [held, exact] = [tokens.text, stamp(tokens, received, request.method, response)];
@@ -70,8 +71,7 @@ function answerWith(tokens: Scope, received: string, request: IncomingMessage, r
     takeBackStrictPart?.();
   };
   onEnd(response, handed, () => tokens.finish());
-  if (response.destroyed || response.writableEnded) tokens.finish();
-  else response.once("close", () => tokens.finish());
+  onClose(response, request.socket, () => tokens.finish());
 }
 
 /** Sets the response's headers, and returns its token. One that is too long even when joined goes whole, since a proxy's refusal is at least seen. */

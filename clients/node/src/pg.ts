@@ -242,6 +242,20 @@ class Connection {
   /** A Submittable's user may go on before the token has come, as a cursor's does with the last row. So it gets the strict part first. */
   private submit(query: Submittable, values: unknown, callback: unknown): unknown {
     const statement: Statement = { config: { text: query.text ?? query.cursor?.text }, session: current.getStore() };
+    // The driver stops its query_timeout in a callback that it puts around the application's. The wait for a token must not count.
+    let muted = false;
+    const mutable = (given: unknown): unknown =>
+      typeof given !== "function"
+        ? given
+        : function (this: unknown, ...args: unknown[]): unknown {
+            return muted ? undefined : given.apply(this, args);
+          };
+    let driversCallback: unknown = undefined;
+    const stopTimeout = () => {
+      muted = true;
+      if (typeof driversCallback === "function") driversCallback.call(query);
+      muted = false;
+    };
     for (const name of ["handleError", "handleReadyForQuery"] as const) {
       const handle = inSession(query[name]?.bind(query) ?? ((): unknown => undefined));
       query[name] = (...args) => {
@@ -249,7 +263,9 @@ class Connection {
         if (!writers) return handle(...args);
         const hasToken = name === "handleReadyForQuery" && needsToken(statement, writers);
         this.finish(statement, writers, undefined, () => hasToken || handle(...args));
-        if (hasToken) this.awaitToken(writers, (token) => this.finish(statement, writers, token, () => handle(...args)));
+        if (!hasToken) return undefined;
+        stopTimeout();
+        this.awaitToken(writers, (token) => this.finish(statement, writers, token, () => handle(...args)));
         return undefined;
       };
     }
@@ -258,7 +274,9 @@ class Connection {
       const submit = query.submit.bind(query);
       query.submit = (...args) => this.sideline.inTurn(() => submit(...args));
     }
-    this.begin(statement, query, values, callback);
+    if (query.callback) query.callback = mutable(query.callback);
+    this.begin(statement, query, mutable(values), mutable(callback));
+    driversCallback = query.callback;
     return query;
   }
 
@@ -282,13 +300,13 @@ class Connection {
   }
 
   private finish({ config, session, ticket }: Statement, writers: Writer[], token: string | undefined, deliver: () => void): void {
-    if (writers.includes(undefined)) noteStray();
     const give = (tokens: Tokens) => {
       if (token !== undefined) tokens.add(token);
       // A pooler may have sent the token's query to another server than the one that committed.
       if (token === undefined || (this.pooled && token !== ticket)) tokens.addStrictPart();
     };
     if (isFromPrisma(config)) return deliverToWriter(deliver, session, give, this.options.grown);
+    if (writers.includes(undefined)) noteStray();
     for (const tokens of writers) {
       if (!tokens) continue;
       give(tokens);

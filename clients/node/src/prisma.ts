@@ -9,7 +9,7 @@
 // The others get the strict part. A writer therefore sees its write even if a release of Prisma hides which session it is.
 
 import { promiseHooks } from "node:v8";
-import { current, type Scope } from "./session.js";
+import { asGuess, current, noteStray, type Scope, unclaimed } from "./session.js";
 import type { Tokens } from "./tokens.js";
 import { whileJobsRun } from "./woken.js";
 
@@ -27,21 +27,27 @@ const PRISMA_REQUEST = "request";
  */
 export function deliverToWriter(deliver: () => void, first: Scope | undefined, give: (writer: Tokens) => void, done: (writer: Tokens) => void): void {
   let writer = first;
-  const takeBack = first?.onTrial(() => give(first));
+  const takeBack = asGuess(() => first?.onTrial(() => give(first)));
+  if (!first?.isOpen) unclaimed.add(deliver);
   const seen = new Set([first]);
   const stop = promiseHooks.onSettled(function settled() {
     const woken = current.getStore();
     if (seen.has(woken)) return;
     seen.add(woken);
     if (writer === first && callerOf(settled) === PRISMA_REQUEST) {
-      takeBack?.();
+      unclaimed.delete(deliver);
+      if (takeBack) asGuess(takeBack);
       writer = woken;
       if (woken) give(woken);
+      else noteStray();
     } else {
       woken?.addStrictPart();
     }
   }) as () => void;
-  whileJobsRun(stop, () => writer && done(writer));
+  whileJobsRun(stop, () => {
+    if (unclaimed.delete(deliver)) noteStray();
+    if (writer) done(writer);
+  });
   current.run(first, deliver);
 }
 

@@ -2,6 +2,7 @@ import { performance } from "node:perf_hooks";
 import type { Dispatcher, Request } from "./dispatch.js";
 import { FreshetError, messageOf } from "./errors.js";
 import { columnsOf, type ColumnType, parseRow } from "./rows.js";
+import { ruleOutLosses } from "./stray-losses.js";
 import type { Sent, Tokens } from "./tokens.js";
 import { type Answer, Mode, SEPARATOR, Status } from "./wire.js";
 
@@ -13,6 +14,7 @@ export interface Terms {
   readonly mode: Mode;
   readonly lot: number;
   readonly tokens: Tokens | undefined;
+  readonly isAdrift: boolean;
   readonly began: number;
   readonly deadline: number;
 }
@@ -80,6 +82,12 @@ class Read implements Request {
       const { code, reason } = error instanceof FreshetError ? error : { code: "invalid" as const, reason: messageOf(error) };
       return this.failed(new FreshetError(code, reason, this.key));
     }
+    if (this.terms.isAdrift) ruleOutLosses(this.dispatcher, this.key, this.mode, this.deadline).then(() => this.deliver(row), this.failed);
+    else this.deliver(row);
+  }
+
+  private deliver(row: unknown): void {
+    const { tokens } = this.terms;
     // The caller may put the session's token in a header as soon as it has the row.
     if (tokens?.isLong) void shorten(this.dispatcher, tokens, this.deadline).then(() => this.resolve(row));
     else this.resolve(row);

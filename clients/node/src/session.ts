@@ -1,18 +1,19 @@
 // A session follows its code through the async context. But a library that queues callbacks, or calls them from its own socket,
 // runs them in the context of whoever came before: with no session, or with one that has finished.
 //
-// While any request is open, such code is *adrift*: it may be that request's. So it reads strictly, and whenever it writes or sees
-// a recent write, every open request gets the strict part. The real token would tell strangers of its loss.
+// While any session is open, such code is *adrift*: it may be that session's. So it reads strictly, and whenever it writes or sees
+// a recent write, every open session gets the strict part. The real token would tell strangers of its loss.
 
 import { AsyncLocalStorage } from "node:async_hooks";
 import { FreshetError } from "./errors.js";
-import { isWellFormed, partsOf, Tokens } from "./tokens.js";
+import { isWellFormed, partsOf, type Sent, Tokens } from "./tokens.js";
 
 /** The session of the code that is running. The caches of several stores share it, as they may share a token. */
 export const current = new AsyncLocalStorage<Scope | undefined>();
 
-let openRequests = 0;
 let openScopes = 0;
+/** The open sessions that have been given a token. */
+const holders = new Set<Scope>();
 /** Counts what has been written or seen adrift. */
 let strays = 0;
 
@@ -21,13 +22,26 @@ export function noteStray(): void {
   strays++;
 }
 
+/** Runs a change of tokens that is only a guess, and so no stray. */
+export function asGuess<T>(change: () => T): T {
+  const before = strays;
+  const result = change();
+  strays = before;
+  return result;
+}
+
+/** Writes whose sessions are being looked for. Each counts as a stray while it is here. */
+export const unclaimed = new Set<object>();
+
 /** A session's tokens, for as long as its request or its call of `cache.session` lasts, and afterwards. */
 export class Scope extends Tokens {
   private finished = false;
-  /** The strays that a request has covered. */
+  /** The strays that it has covered. */
   private covered = strays;
   /** The strict part that it was given for being adrift, which is no news. */
   private precaution = "";
+  /** A node's report of a lost write, which a stray read has brought to light and nobody has been told of. */
+  untoldLoss: { sent: Sent; next: string } | undefined = undefined;
 
   /** A scope that the application opens within a request has that as its `outer` one. */
   private constructor(
@@ -39,7 +53,6 @@ export class Scope extends Tokens {
   }
 
   static ofRequest(): Scope {
-    openRequests++;
     return new Scope(true);
   }
 
@@ -51,7 +64,7 @@ export class Scope extends Tokens {
   /** The scope for a read by the calling code. With none, the read is a plain one. */
   static ofReader(): Scope | undefined {
     const own = current.getStore();
-    if (own || openRequests === 0) return own;
+    if (own || openScopes === 0) return own;
     const stray = new Scope(false);
     stray.finish();
     return stray;
@@ -62,12 +75,17 @@ export class Scope extends Tokens {
     return openScopes;
   }
 
+  /** The open sessions that may have a write to lose. */
+  static get holders(): ReadonlySet<Scope> {
+    return holders;
+  }
+
   get isOpen(): boolean {
     return !this.finished;
   }
 
   get isAdrift(): boolean {
-    return this.finished && openRequests > 0;
+    return this.finished && openScopes > 0;
   }
 
   belongsTo(request: Scope): boolean {
@@ -79,7 +97,13 @@ export class Scope extends Tokens {
     this.coverStrays();
     this.finished = true;
     openScopes--;
-    if (this.isRequest) openRequests--;
+    holders.delete(this);
+  }
+
+  /** Call this only if the user will now be told of a loss. */
+  acceptLoss(): void {
+    if (this.untoldLoss) this.forget(this.untoldLoss.sent, this.untoldLoss.next);
+    this.untoldLoss = undefined;
   }
 
   /** Prepares for a call that has no strict mode. */
@@ -95,6 +119,7 @@ export class Scope extends Tokens {
 
   override add(token: string): void {
     super.add(token);
+    if (token && !this.finished) holders.add(this);
     if (this.finished && partsOf(token).some((part) => part !== this.precaution)) noteStray();
   }
 
@@ -104,7 +129,7 @@ export class Scope extends Tokens {
   }
 
   private coverStrays(): void {
-    if (!this.isRequest || this.finished || this.covered === strays) return;
+    if (this.finished || (this.covered === strays && unclaimed.size === 0)) return;
     this.covered = strays;
     super.addStrictPart();
   }

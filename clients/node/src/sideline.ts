@@ -6,7 +6,7 @@
 import net from "node:net";
 import type { Client, Method } from "./driver.js";
 
-/** Ends a request to cancel that the server has not taken. */
+/** Ends a request to cancel that can no longer hit a statement. */
 const CANCEL_MS = 10_000;
 const FIRST_RECANCEL_MS = 100;
 const CANCEL_REQUEST_CODE = 80877102;
@@ -92,7 +92,9 @@ export class Sideline {
     const request = Buffer.alloc(16);
     for (const [i, field] of [request.length, CANCEL_REQUEST_CODE, processID ?? 0, secretKey ?? 0].entries()) request.writeInt32BE(field, 4 * i);
     const socket = host.startsWith("/") ? net.connect(`${host}/.s.PGSQL.${port}`) : net.connect(connection.stream.remotePort ?? port, connection.stream.remoteAddress ?? host);
-    this.cancelling = socket.unref().resume().setTimeout(CANCEL_MS, () => socket.destroy());
+    this.cancelling = socket.unref().resume().setKeepAlive(true, CANCEL_MS).setTimeout(CANCEL_MS);
+    // Once the request has left, only the server's hanging up shows that it will not arrive later.
+    socket.on("timeout", () => (socket.connecting || connection.stream.destroyed ? socket.destroy() : socket.setTimeout(CANCEL_MS)));
     socket.on("error", () => undefined); // The query then ends in its own time.
     socket.on("close", () => {
       this.cancelling = undefined;

@@ -2,13 +2,13 @@ import assert from "node:assert/strict";
 import { AsyncLocalStorage } from "node:async_hooks";
 import { once } from "node:events";
 import http from "node:http";
-import type { AddressInfo } from "node:net";
+import type { AddressInfo, Socket } from "node:net";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import v8 from "node:v8";
 import vm from "node:vm";
 import express from "express";
-import type { Cache } from "../src/index.js";
+import type { Cache, FreshetError } from "../src/index.js";
 import { Mode, Status } from "../src/wire.js";
 import { lone } from "./fake.js";
 import { eventually } from "./sandbox.js";
@@ -62,6 +62,66 @@ test("with no session or a finished one, a read is strict while a request is ope
 
   node.reply = () => ({ status: Status.Found, text: "{}", token: OTHER });
   assert.match((await call(url)).token, STRICT, "it has seen a recent write, which its next request must reflect");
+});
+
+test("with no session or a finished one, a read is strict while a job's session is open", async (t) => {
+  const { node, cache } = await lone(t);
+  const finished = await cache.session(() => AsyncLocalStorage.snapshot());
+  for (const context of [outside, finished]) await cache.session(() => context(() => cache.get("t:1")));
+  assert.deepEqual(node.asked.map(({ mode }) => mode), [Mode.Strict, Mode.Strict]);
+});
+
+test("a request that was never answered ends with its connection", async (t) => {
+  const { node, cache } = await lone(t);
+  // Libraries for WebSockets pass an upgrade through the middleware, with a response that has no socket.
+  const server = http.createServer().listen(0, "127.0.0.1");
+  t.after(() => server.close());
+  await once(server, "listening");
+  http.get({ host: "127.0.0.1", port: (server.address() as AddressInfo).port, headers: { Connection: "Upgrade", Upgrade: "websocket" } }).on("error", () => undefined);
+  const [request, socket] = (await once(server, "upgrade")) as [http.IncomingMessage, Socket];
+  cache.middleware()(request, new http.ServerResponse(request), () => socket.destroy());
+  await once(socket, "close");
+  await cache.get("t:1");
+  assert.deepEqual(node.asked.map(({ mode }) => mode), [Mode.Bounded]);
+});
+
+const losingOwn = ({ token }: { token: string }) => (token.includes(OWN) ? { status: Status.Lost, token: token.replace(OWN, "") } : { status: Status.Found, text: "{}" });
+const outcomeOf = (read: Promise<unknown>) => read.then(() => "row", ({ code }: FreshetError) => code);
+
+test("a user whose read has lost its session hears of a lost write once, before any row", async (t) => {
+  const { node, cache } = await lone(t);
+  node.reply = losingOwn;
+  const finished = await cache.session(() => AsyncLocalStorage.snapshot());
+  for (const read of [() => cache.get("t:1"), () => cache.getMany(["t:1", "t:2"]), () => cache.getSnapshot(["t:1"]), () => cache.get("t:1", { strict: true })]) {
+    for (const context of [outside, finished]) {
+      const url = await serve(t, behind(cache, (_, response) => context<Promise<unknown>, []>(read).then(() => response.end("row"), ({ status }: FreshetError) => response.writeHead(status).end())));
+      const first = await call(url, `${OWN},${OTHER}`);
+      assert.deepEqual([first.status, first.token], [409, OTHER]);
+      assert.equal((await call(url, first.token)).body, "row");
+    }
+  }
+});
+
+test("a read with no session is not told of another's lost write, and does not use it up", async (t) => {
+  const { node, cache } = await lone(t);
+  node.reply = losingOwn;
+  const stranger = () => outside(() => outcomeOf(cache.get("t:1")));
+  const url = await serve(t, behind(cache, async (_, response) => response.end(await stranger())));
+  assert.deepEqual(await call(url, OWN), { status: 200, token: OWN, body: "refused" });
+  assert.deepEqual(await cache.session(async () => [await stranger(), await outcomeOf(cache.get("t:1")), await stranger()], OWN), ["refused", "write_lost", "row"]);
+});
+
+test("a session's unreadable token fails no other read", async (t) => {
+  const { node, cache } = await lone(t);
+  node.reply = ({ token }) => (token.includes(OWN) ? { status: Status.Invalid } : { status: Status.Found, text: "{}" });
+  assert.equal(await cache.session(() => outside(() => outcomeOf(cache.get("t:1"))), OWN), "row");
+});
+
+test("a call of another service that has lost its session hears of a lost write", { todo: "journal/bugs/J903.md" }, async (t) => {
+  const { node, cache } = await lone(t);
+  node.reply = losingOwn;
+  const url = await serve(t, behind(cache, async (_, response) => response.end(await outcomeOf(cache.get("t:1")))));
+  assert.notEqual(await cache.session(() => outside(() => cache.fetch(url).then((response) => response.text(), String)), OWN), "row");
 });
 
 test("a read that a queue runs in another open session reflects its own", { todo: "journal/lost-sessions.md" }, async (t) => {
@@ -132,6 +192,22 @@ test("the middleware leaves the headers of writeHead as they are", async (t) => 
     }));
     assert.deepEqual(wrapped, plain);
   }
+});
+
+test("writeHeader sends the token, as writeHead does", { skip: !("writeHeader" in http.ServerResponse.prototype) }, async (t) => {
+  const { cache } = await lone(t);
+  const url = await serve(t, behind(cache, (_, response) => (response as unknown as { writeHeader: typeof response.writeHead }).writeHeader(201).end("a")));
+  assert.deepEqual(await call(url, OWN), { status: 201, token: OWN, body: "a" });
+});
+
+test("an object that inherits from the response has an end of its own", async (t) => {
+  const { cache } = await lone(t);
+  const url = await serve(t, behind(cache, (_, response) => {
+    const end = response.end.bind(response);
+    const heir = Object.assign(Object.create(response) as object, { end: () => end("the heir's") });
+    response.end(Object.hasOwn(heir, "end") ? "its own" : "shared");
+  }));
+  assert.deepEqual(await call(url, OWN), { status: 200, token: OWN, body: "its own" });
 });
 
 test("a redirect is moved though its request has lost its socket", async (t) => {

@@ -134,6 +134,65 @@ test("the driver's query_timeout does not end a token's query behind the wrapper
   assert.match(String(reasons[0]), /did not come in time/);
 });
 
+for (const pipeline of [false, true]) {
+  test(`a pg.Query's query_timeout does not count the wait for its token, ${pipeline ? "in" : "outside"} pipeline mode`, async (t) => {
+    const client = await open(t, cache, { pipeline, query_timeout: 1000 });
+    const obstacle = await open(t, undefined);
+    await obstacle.query("BEGIN; LOCK freshet.shard");
+    t.mock.timers.enable({ apis: ["setTimeout"] });
+    const outcomes: string[] = [];
+    await cache.session(async (session) => {
+      const query = new pg.Query("SELECT version()", [], (error) => outcomes.push(String(error ?? "done")));
+      const answered = once(client.connection, "readyForQuery");
+      const ended = new Promise((done) => query.once("end", done));
+      client.query(query);
+      await answered;
+      t.mock.timers.tick(1000);
+      t.mock.timers.reset();
+      await obstacle.query("ROLLBACK");
+      await ended;
+      assert.deepEqual(outcomes, ["done"]);
+      assert.match(session.token, /f1\.0\./);
+    });
+  });
+}
+
+test("a request to cancel never hits the next statement, however late it is", async (t) => {
+  const client = await open(t, hasty);
+  await hasty.session(() => client.query("SELECT version()"));
+  await client.query("DISCARD PLANS");
+  const obstacle = await open(t, undefined);
+  await obstacle.query("BEGIN; LOCK freshet.shard");
+  // This proxy keeps the request.
+  const proxy = net.createServer({ allowHalfOpen: true }).listen(0, "127.0.0.1");
+  t.after(() => proxy.close());
+  await once(proxy, "listening");
+  const { remotePort = 0 } = client.connection.stream as net.Socket;
+  const { port } = proxy.address() as net.AddressInfo;
+  Object.defineProperty(client.connection.stream, "remotePort", { value: port });
+  const dials = t.mock.method(net, "connect");
+  const accepted = once(proxy, "connection") as Promise<[net.Socket]>;
+  await hasty.session(() => client.query("SELECT version()"));
+  const [near] = await accepted;
+  const [request] = (await once(near, "data")) as [Buffer];
+  await obstacle.query("ROLLBACK");
+  const stateIs = async (condition: string) => (await plain.query(`SELECT FROM pg_stat_activity WHERE pid = $1 AND ${condition}`, [pidOf(client)])).rowCount === 1;
+  await eventually("the token's query has ended", () => stateIs("state = 'idle'"));
+
+  await obstacle.query("SELECT pg_advisory_lock(1)");
+  const next = client.query("SELECT pg_advisory_xact_lock(1)").then(() => "done", String);
+  const socket = dials.mock.calls.find((dial) => Number(dial.arguments[0]) === port)?.result as net.Socket;
+  socket.emit("timeout");
+  if (socket.destroyed) await eventually("the next statement waits", () => stateIs("wait_event = 'advisory'"));
+  const far = net.connect(remotePort, "127.0.0.1").resume();
+  far.write(request);
+  await once(far, "close");
+  near.end();
+  await eventually("the next statement has begun", () => stateIs("query LIKE '%advisory%'"));
+  await obstacle.query("SELECT pg_advisory_unlock(1)");
+  assert.equal(await next, "done");
+});
+
 test("a query's object may have private fields", async (t) => {
   class Sql {
     #text = "SELECT 7 AS n";
@@ -159,6 +218,24 @@ const STATEMENTS = [
   "RESET synchronous_commit", "SHOW synchronous_commit", "SET client_min_messages = error", "SHOW client_min_messages",
 ];
 
+/** A cursor ignores the failure of its commit, and its read then never ends, even on a plain client. So this listens for errors itself. */
+function readAll(client: pg.Client, text: string, values: unknown[]): Promise<unknown> {
+  return new Promise((done) => {
+    const cursor = new Cursor(text, values) as Cursor & { handleError: (error: Error) => void };
+    const handleError = cursor.handleError.bind(cursor);
+    cursor.handleError = (error) => (handleError(error), done(String(error)));
+    client.query(cursor).read(1000).then(done, () => undefined);
+  });
+}
+
+test("a cursor whose commit fails leaves its connection in step", async (t) => {
+  const client = await open(t, cache);
+  await cache.session(async () => {
+    assert.match(String(await readAll(client, "INSERT INTO uncached (code) VALUES (1), (1)", [])), /duplicate key/);
+    assert.deepEqual((await client.query("SELECT 7 AS n")).rows, [{ n: 7 }]);
+  });
+});
+
 /** Sends random statements in random ways, and returns all that the application sees of them, and all that they leave. */
 async function play(t: TestContext, seed: number, wrapper: Cache | undefined): Promise<unknown> {
   let state = seed;
@@ -176,8 +253,7 @@ async function play(t: TestContext, seed: number, wrapper: Cache | undefined): P
     const values = text.includes("$1") ? [below(4)] : [];
     const way = below(6);
     if (way === 0) return new Promise((done) => client.query(text, values, (error, result) => done(error ? String(error) : brief(result))));
-    // A cursor whose commit fails sends a second Sync, which puts even a plain client out of step.
-    if (way === 1 && !pipeline && /^(INSERT|SELECT)/.test(text) && !text.includes("(code)")) return client.query(new Cursor(text, values)).read(1000).catch(String);
+    if (way === 1 && !pipeline && /^(INSERT|SELECT)/.test(text)) return readAll(client, text, values);
     return client.query(way === 2 && values.length > 0 ? { name: `s${index}`, text, values } : { text, values }).then(brief, String);
   };
   for (let step = 0; step < 100; step++) outcomes.push(await Promise.all(Array.from({ length: below(4) === 0 ? 3 : 1 }, send)));

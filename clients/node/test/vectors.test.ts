@@ -98,6 +98,16 @@ test("a session that outgrows a node's limit keeps its newest write", () => {
   assert.ok(tokens.text.split(",").includes("f1.0.1.1.4999"));
 });
 
+test("a session that is too long even when joined keeps what fits, and reads strictly", () => {
+  const tokens = new Tokens();
+  const parts = Array.from({ length: 5000 }, (_, shard) => `f1.${shard}.1.1.1000`);
+  tokens.add(parts.join(","));
+  const held = tokens.text.split(",");
+  assert.ok(tokens.text.length > 31_000 && tokens.text.length <= 32768);
+  assert.match(held.pop() ?? "", /^f1\.65535\./);
+  assert.deepEqual(held, parts.slice(0, held.length));
+});
+
 test("a joined token covers each part, and keeps notes, stores and runs apart", () => {
   const kept = ["f1.65534.0.2147483648.1.LQ", "f1.65534.0.2147483648.2.LQ", "f1.0.1.1.1000000000001", "f1.0.1.3.5", "f2.p.0.0.0.1.1.b.5.6", "f3.what"];
   const joined = ["f1.0.1.1.ff.YQ", "f1.0.1.1.100.Yg", "f1.0.1.1.9", "f2.p.0.0.0.1.1.a.90.20.YQ", "f2.c.0.0.0.1.1.a.80.30.99", "f2.m.0.0.0.1.1.a.70.18.10"];

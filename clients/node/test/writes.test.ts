@@ -190,6 +190,14 @@ test("a session sees a write that a queue ran in another open session", async ()
   await seesItsWrite(STRICT, (id) => strangers(() => pool.query(update(id))).then()).finally(finish);
 });
 
+test("a session sees a write that a queue ran in no session or a finished one, though its result wakes nobody", async () => {
+  for (const context of [outside, await cache.session(() => AsyncLocalStorage.snapshot())]) {
+    for (const write of [(id: number) => pool.query(update(id)), (id: number) => prisma.trip.update(viaPrisma(id))]) {
+      await seesItsWrite(STRICT, (id) => context(async () => (await write(id), pool.query("SELECT 1"))));
+    }
+  }
+});
+
 test("a session sees a write that a view makes", { todo: "journal/bugs/uescape-call.md" }, async () => {
   const id = await cachedTrip();
   await plain.query(`CREATE VIEW writing AS SELECT put(${id}, 'new')::text`);
@@ -386,4 +394,27 @@ test("a connection's events do not belong to the session that opened it", async 
   await client.query("COMMIT");
   client.release();
   assert.equal(await during, undefined);
+});
+
+// It comes last, since it takes the shard's quorum away.
+test("a commit whose list of standbys is emptied gets no ticket", { todo: "journal/bugs/TKT5.md" }, async (t) => {
+  const hasty = await box.connect({ timeoutMs: 100 });
+  const client = await hasty.wrap(box.pool()).connect();
+  t.after(() => client.release());
+  const senders = (await plain.query<{ pid: number }>("SELECT pid FROM pg_stat_replication WHERE sync_state <> 'async'")).rows;
+  const { processID } = client as unknown as { processID: number };
+  const token = await hasty.session(async (session) => {
+    for (const sql of ["BEGIN", "INSERT INTO uncached DEFAULT VALUES"]) await client.query(sql);
+    for (const { pid } of senders) process.kill(pid, "SIGSTOP");
+    try {
+      const commit = client.query("COMMIT");
+      await eventually("the commit waits", async () => (await plain.query("SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND pid = $1", [processID])).rowCount === 1);
+      for (const sql of ["ALTER SYSTEM SET synchronous_standby_names = ''", "SELECT pg_reload_conf()"]) await plain.query(sql);
+      await commit;
+    } finally {
+      for (const { pid } of senders) process.kill(pid, "SIGCONT");
+    }
+    return session.token;
+  });
+  assert.doesNotMatch(token, /f2\./);
 });
