@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
@@ -225,6 +227,37 @@ func TestANodeWhoseAddressLeadsToACopyOfEtcdAwaitsTheOthers(t *testing.T) {
 	w.awaitNaming(b, "y")
 	w.moveTo(b, w.addr())
 	w.awaitTrust(a, "y")
+}
+
+// The members' slots have the home from before the restore. A node that does not know it takes them for another cluster's.
+func TestARunningNodeKnowsItsHomeAfterEtcdIsRestoredToAnEarlierOne(t *testing.T) {
+	w := newWorld(t)
+	a := w.join("a")
+	w.awaitNaming(a, "x")
+	way := w.newRoute()
+	w.startEtcd() // It has the first one's cluster id, as after a restore in place.
+	w.copyFrom(a)
+	w.moveTo(a, way.addr)
+	w.awaitTrust(a, "x")
+	var had placement.HomeID
+	eventually(t, "the node is in its new home", func() bool {
+		homes := a.Homes()
+		had = homes.Present()
+		return len(homes.IDs) > 1 && homes.InForce
+	})
+
+	way.leadTo(w.addr())
+	eventually(t, "the node has put the records back", func() (adopted bool) {
+		if w.alive("a") && a.agent.startAfresh(t.Context()) == nil {
+			a.state.read(func(r *records) { adopted = !r.behind })
+		}
+		return adopted
+	})
+	var broken error
+	if homes := a.Homes(); !slices.Contains(homes.IDs, had) && !slices.Contains(homes.Renamed, had) {
+		broken = fmt.Errorf("the node had the home %s, and now knows only %+v", had, *homes)
+	}
+	knownbug.Expect(t, "O804", broken)
 }
 
 func TestANodeLeavesThoughItsLivenessKeyLapsesMeanwhile(t *testing.T) {

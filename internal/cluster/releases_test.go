@@ -1,8 +1,11 @@
 package cluster
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/freshet/freshet/internal/lab/knownbug"
 )
 
 func (w *world) storedSpec() string {
@@ -74,4 +77,17 @@ func TestASpecHasAnotherFormatForAsLongAsItHasLookUps(t *testing.T) {
 			t.Errorf("with tables %s, the node has %v, and etcd %s", step.tables, a.View().Spec.Tables, stored)
 		}
 	}
+}
+
+// Patroni's callback runs a freshet that is no node, so nothing shows its release. That of 0.5 stops at any word for copies but "all".
+func TestAChangeToAutoCopiesLeavesASpecThatAnOldCallbackCanRead(t *testing.T) {
+	w := newWorld(t)
+	a := w.joinWith("a", w.addr(), store+"copies: all\n")
+	must(t, a.Reload(t.Context(), w.config("a", w.addr(), store+"copies: auto\n"), Always))
+	eventually(t, "the setting is in force", func() bool { return a.View().AutoCopies })
+	var broken error
+	if stored := w.storedSpec(); strings.Contains(stored, `"auto"`) {
+		broken = fmt.Errorf("etcd has %s", stored)
+	}
+	knownbug.Expect(t, "O802", broken)
 }

@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/cookiejar"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/token"
 )
 
@@ -73,6 +76,31 @@ func TestCookiesKeepTheTicketsOfManyWrites(t *testing.T) {
 	if bytes := len(fmt.Sprint(jar.Cookies(service))); bytes > 3000 {
 		t.Errorf("the cookies take %d bytes", bytes)
 	}
+}
+
+func TestBurstsOfWritesAtManyProcessesLeaveCookiesThatAProxyTakes(t *testing.T) {
+	const bursts, processes = 3, 10
+	var broken error
+	synctest.Test(t, func(t *testing.T) {
+		b := newBrowser("ana")
+		for burst := range bursts {
+			var responses []*httptest.ResponseRecorder
+			for process := range processes {
+				request, i := b.request(), burst*processes+process
+				request.Header.Set("User-Agent", newBrowser("").agent) // so that it shares no pile with the others
+				key, _ := token.EncodeKey(nil, fmt.Append(nil, "trips:", i))
+				ticket := fmt.Sprintf("f2.p.1.b3c1.1d4c0.1.1.2f3a9c01.%x.%x.%s", 0x1a2b000+200*i, 0x300+i, key)
+				responses = append(responses, gaining(t, request, ticket))
+			}
+			for _, response := range responses {
+				b.receive(response)
+			}
+		}
+		if size := len(b.request().Header.Get("Cookie")); size > nginxLineBytes {
+			broken = fmt.Errorf("the next request has %d bytes of cookies", size)
+		}
+	})
+	knownbug.Expect(t, "T805", broken)
 }
 
 // Another user's write may be lost, and is no reason for an alarm.

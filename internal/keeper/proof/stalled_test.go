@@ -1,9 +1,11 @@
 package proof
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -22,4 +24,18 @@ func TestConnectionsThatAcknowledgeNothingLeaveAFailoverExcused(t *testing.T) {
 	if s.connect(flushed(150)...); s.Incarnation().Unquorate < 150 {
 		t.Error("a borrower has acknowledged a commit, and the quorum's word stands")
 	}
+}
+
+// A commit waits for replicas that are cut off, and the keeper begins only then.
+func TestANewKeeperLeavesAFailoverExcusedBesideConnectionsThatLinger(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksQuorum)
+	s.move(p, 150)
+	s.Ledger = NewLedger(s.shard)
+	s.connect(origin.Standby{PID: 1, Name: "a", Flushed: 100}, origin.Standby{PID: 2, Name: "b", Flushed: 100})
+	var broken error
+	if through := s.Incarnation().Unquorate; through > 100 {
+		broken = fmt.Errorf("nothing past 100 was acknowledged, and the quorum is said to have failed up to %d", through)
+	}
+	knownbug.Expect(t, "R801", broken)
 }

@@ -14,10 +14,15 @@ import (
 
 // withWideIdentity returns a shard whose identity has a column that no look-up needs, and a function that gives its tables' problems.
 func withWideIdentity(t *testing.T) (m *pgshard.Member, problems func() []string) {
+	return withTables(t, `CREATE TABLE checks (id int PRIMARY KEY, code int NOT NULL CONSTRAINT one_code UNIQUE, slug text NOT NULL, note text, spare int);
+CREATE UNIQUE INDEX wide ON checks (id, code, slug); ALTER TABLE checks REPLICA IDENTITY USING INDEX wide`,
+		"{name: checks, columns: [id, note]}", "{name: by_code, relation: checks, key: [code]}")
+}
+
+func withTables(t *testing.T, schema string, tables ...string) (m *pgshard.Member, problems func() []string) {
 	m = pgtest.Start(t, pgtest.Options{}).Primary()
-	spec := shardtest.SpecOf(t, 1, "{name: checks, columns: [id, note]}", "{name: by_code, relation: checks, key: [code]}")
-	pgtest.Exec(t, m, `CREATE TABLE checks (id int PRIMARY KEY, code int NOT NULL CONSTRAINT one_code UNIQUE, slug text NOT NULL, note text, spare int);
-CREATE UNIQUE INDEX wide ON checks (id, code, slug); ALTER TABLE checks REPLICA IDENTITY USING INDEX wide`)
+	spec := shardtest.SpecOf(t, 1, tables...)
+	pgtest.Exec(t, m, schema)
 	pgtest.Exec(t, m, setup.SQL(spec, 0, pgshard.TierRole))
 	return m, func() (problems []string) {
 		described, err := catalog.Load(t.Context(), pgtest.Connect(t, m.TierURL).PgConn(), spec)
