@@ -137,3 +137,9 @@ Seeds from 911,000,000 ran at 7dd62748: 120,000 histories in the plain mix and 8
 | 1 | `LOST` where nothing was lost, 911000539 of `TestWatchesKeepThePromises` with tickets | Not traced: [false-lost](bugs/false-lost.md) |
 | 3 | Reads stay refused, 911000840, 911001018 and 911001889 | They resemble [accused-replica](bugs/accused-replica.md). |
 | 2 | One key is not served from memory 10 s after the faults, 911000294 (look-ups, changing copies) and 911000714 (short memory) | Not traced |
+
+## After the fixes for a lone primary
+Do new seeds find a wrong read in the new rules for hidden DDL, straddled tables and lost synchronous replicas? The search took 11 minutes on 32 cores.
+At 74431066, `-run 'Random|Amid' -first 1270110000 -seeds 1200` made 106,800 histories with no wrong read. Such a search does not yet fail on a false `LOST`.
+
+One history failed to recover: `TestRandomFaultsOfLists -seed 1270110636 -tickets only` leaves a key unserved 10 s after the faults. Its origin limit is 20 and its memory 2 kB, and other keys' fills go on to the end, so the key may only be starved of permits. That is not traced. The seed passes at e2344ae1, where a lone primary's seeds draw differently.

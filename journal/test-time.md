@@ -68,3 +68,17 @@ Go runs a test that lacks `t.Parallel` by itself, even if its cases are parallel
 Ten packages now run at once, not six, and the slowest come first. Under the race detector 20 clusters run at once, not 16. A machine of two cores already runs as many tests for each core.
 
 `make test-flaws` chose its tests by words in their names, and so had never run three of them. It now runs every test in the files that have its tag.
+
+## On 8 cores
+The Makefile's formulas fell in steps, so on 8 cores four packages' tests ran at once and every job in turn. The parts added up to about 95 minutes.
+
+| Change | Why |
+|---|---|
+| The simulator, its flaws and the linters run at idle priority beside all the tests of real servers | They only compute, and the rest mostly waits. |
+| Four packages at once, with four tests each; nine clusters; three of the other jobs | That leaves about a third of the cores to the simulator. |
+| The end-to-end tests run without the race detector, and the simulator's run under it leaves CI | Those took 129 and 49 processor minutes on 32 cores, of the 280 that 8 cores have in 35 minutes. `make test-race` runs both, and took 11 minutes on 32 cores. |
+| Every test of real servers has `-count=1`, and 40 minutes | A cached pass could stand in for a run, and a hang would have outlasted CI's limit with no stacks. |
+
+No test was dropped, and no limit in a test changed for this. Only the bench runs alone.
+We expected to have to set aside the tests that allow no refusal, and the one with 300 readers. But two runs of the end-to-end tests at a load average of 30 to 140 failed only once, by [a fault of the rig](bugs/CI-etcd-port.md).
+Nor did those runs repeat the five failures that an earlier one had at a load average of 50, under the race detector. Their causes are still unknown.
