@@ -26,18 +26,18 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 
 | Kind | Bugs |
 | --- | --- |
-| [Wrong answers, and gaps that could lead to one](#wrong-answers-and-gaps-that-could-lead-to-one) | 233 |
-| [A lost write went unreported](#a-lost-write-went-unreported) | 90 |
-| [Moves and migrations let rows escape](#moves-and-migrations-let-rows-escape) | 45 |
-| [A write that survived was reported lost](#a-write-that-survived-was-reported-lost) | 66 |
-| [Clients, cookies and decoding](#clients-cookies-and-decoding) | 67 |
-| [Rights and secrets](#rights-and-secrets) | 29 |
-| [Writes, migrations or restores were blocked](#writes-migrations-or-restores-were-blocked) | 35 |
-| [Needless refusals, delays and refills](#needless-refusals-delays-and-refills) | 200 |
-| [Memory, connections and load on the database](#memory-connections-and-load-on-the-database) | 65 |
-| [Settings, marks and membership](#settings-marks-and-membership) | 45 |
+| [Wrong answers, and gaps that could lead to one](#wrong-answers-and-gaps-that-could-lead-to-one) | 252 |
+| [A lost write went unreported](#a-lost-write-went-unreported) | 98 |
+| [Moves and migrations let rows escape](#moves-and-migrations-let-rows-escape) | 50 |
+| [A write that survived was reported lost](#a-write-that-survived-was-reported-lost) | 74 |
+| [Clients, cookies and decoding](#clients-cookies-and-decoding) | 134 |
+| [Rights and secrets](#rights-and-secrets) | 32 |
+| [Writes, migrations or restores were blocked](#writes-migrations-or-restores-were-blocked) | 44 |
+| [Needless refusals, delays and refills](#needless-refusals-delays-and-refills) | 222 |
+| [Memory, connections and load on the database](#memory-connections-and-load-on-the-database) | 70 |
+| [Settings, marks and membership](#settings-marks-and-membership) | 50 |
 | [Misleading messages and docs](#misleading-messages-and-docs) | 54 |
-| [Tests and rigs](#tests-and-rigs) | 32 |
+| [Tests and rigs](#tests-and-rigs) | 36 |
 
 ### Wrong answers, and gaps that could lead to one
 
@@ -54,6 +54,11 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [C206](C206.md): A new process sent sessions back to a late replica
 - [C209](C209.md): Another store's part kept a user on Freshet
 - [C214](C214.md): A query showed a commit that Freshet then withheld
+- [C904](C904.md): Behind Pgpool-II, `GetOn` read a late replica
+- [C905](C905.md): `GetOn` trusted a restored former owner
+- [C906](C906.md): A session went back from `Get` to `GetOn`
+- [C912](C912.md): A streamed Go page used up its own strict part
+- [C914](C914.md): A declared length sent the token early
 - [changing-probe](changing-probe.md): A probe that met a promotion gave up its connection
 - [covered-read](covered-read.md): Under `rollout`, a query went back behind a plain read that followed a write
 - [D12](D12.md): A session could go back after reading an asynchronous commit
@@ -72,6 +77,9 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [F148](F148.md): A page in another site's frame missed its own writes
 - [F150](F150.md): A tool that syncs the schema dropped Freshet's tables
 - [F153](F153.md): A setting with no value took its default
+- [F169](F169.md): `GetOn` took a logical replica for the primary
+- [F170](F170.md): An application that lost its nodes forgot a failover
+- [F171](F171.md): `GetOn` read a database that had lost its name
 - [fill-under-old-key](fill-under-old-key.md): Just after a primary key changed, a read was answered by the old key
 - [glimpse-race](glimpse-race.md): The race detector reported a hit's unlocked copy
 - [H409](H409.md): After a restore to before a failover, a strict read went back
@@ -108,14 +116,6 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [M202](M202.md): After a power cut, the old primary was named and served
 - [M203](M203.md): A lone server's copy took writes with no admission
 - [moved-prepared](moved-prepared.md): A session missed its prepared write, which committed where a lone address had moved
-- [twin-scout](twin-scout.md): What a scout had read on one twin hid the other's writes after a third promotion
-- [N3](N3.md): After a partitioned table was renamed, its writes were filed under its old name
-- [N4](N4.md): A database that took another's name, or its place in a `url`, went unnoticed
-- [N5](N5.md): Asynchronous DDL on a lone primary left earlier rows in their old shape
-- [N6](N6.md): A node that was cut off while DDL was done and undone served the dropped rows
-- [N7](N7.md): During `REINDEX CONCURRENTLY`, a fill from a replica reported an existing row as absent
-- [N8](N8.md): The stream ignored a table whose configured name is over 63 bytes
-- [N9](N9.md): A commit that is logged just before a stream's start, and shows after it, was missed
 - [N10](N10.md): On PostgreSQL 16.3, a write that was open during a restart of the nodes was missed
 - [N11](N11.md): A table that Citus distributed went stale, and publishing a columnar table made its inserts fail
 - [N14](N14.md): `freshet.token` gave a token inside a writing statement
@@ -131,23 +131,30 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [N25](N25.md): A recovery to before a failover kept discarded rows, and hid new writes
 - [N26](N26.md): After a restore, a replica replayed the lost log and its rows were cached
 - [N27](N27.md): A replica that a restore had left ahead filled discarded rows after a mark or a restart
+- [N3](N3.md): After a partitioned table was renamed, its writes were filed under its old name
 - [N36](N36.md): A restored shard's old claim was served after a node's restart
-- [N49](N49.md): Dropping schema `freshet` and setting it up again went unnoticed
-- [N54](N54.md): Bypass answered from an old fill
+- [N4](N4.md): A database that took another's name, or its place in a `url`, went unnoticed
 - [N401](N401.md): Another `Rollout`'s shorter `MaxLag` hid a session's write
 - [N402](N402.md): One dead primary sent every shard's reads to the query
 - [N406](N406.md): `rollout` could not ask a primary with the application's role
 - [N407](N407.md): A primary took a session behind its replica
+- [N49](N49.md): Dropping schema `freshet` and setting it up again went unnoticed
+- [N5](N5.md): Asynchronous DDL on a lone primary left earlier rows in their old shape
+- [N54](N54.md): Bypass answered from an old fill
+- [N6](N6.md): A node that was cut off while DDL was done and undone served the dropped rows
 - [N601](N601.md): Under `rollout`, a session went back from a commit that was not yet flushed
 - [N602](N602.md): Under `rollout`, a session went back between two replicas
 - [N603](N603.md): A query of the primary left no note
 - [N604](N604.md): A fallback with no session read a late replica
 - [N607](N607.md): Under `rollout`, a session's row was absent just after a move
 - [N609](N609.md): With the manual's settings, threads of redis-py got each other's rows (a defect of redis-py)
+- [N7](N7.md): During `REINDEX CONCURRENTLY`, a fill from a replica reported an existing row as absent
 - [N701](N701.md): A query that always reads the primary took a session behind its replica
 - [N702](N702.md): A query of the primary left no note beside a new session's first
 - [N704](N704.md): After a failed pipeline, Predis 1.1 gave each key another key's row (a defect of Predis)
 - [N706](N706.md): A page's `fetch` to a sibling host missed its own write
+- [N8](N8.md): The stream ignored a table whose configured name is over 63 bytes
+- [N9](N9.md): A commit that is logged just before a stream's start, and shows after it, was missed
 - [needless-single-copy](needless-single-copy.md): `copies: auto` gave up the second copy though two would do
 - [new-keeper-doubt](new-keeper-doubt.md): Without a superuser's set-up, each new keeper went without the quorum until the next checkpoint
 - [O202](O202.md): A failover during a move to another etcd gave stale reads without end
@@ -166,6 +173,8 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [Q203](Q203.md): Rows read as absent after a routing label was renamed
 - [Q208](Q208.md): A partition that came back was not read
 - [R605](R605.md): Under the chart, a literal database password started no node
+- [R903](R903.md): Listing a shard's first replica took a session back
+- [R904](R904.md): A stalled commit to a newly published table left its replaced row cached
 - [refused-format](refused-format.md): 0.5's nodes served stale rows beside new keepers, under an older set-up
 - [relayed-stamp](relayed-stamp.md): A subscription's commit vouched for a restored copy, and wrong rows were served
 - [removed-triggers](removed-triggers.md): A row that a shard takes without its triggers reads as absent (an assumption)
@@ -176,6 +185,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [scout-currency](scout-currency.md): A scout, or one keeper's stream, overlooked all writes to a table with a `money` column
 - [server-currency](server-currency.md): A change of the server's `lc_monetary` went unnoticed
 - [set-back-reload](set-back-reload.md): After a primary's clock was set back, a reload passed for none
+- [settled-wrong-look](settled-wrong-look.md): A lone primary's positions left tokens too early, or never
 - [shortened-response](shortened-response.md): A shortened response let an overlapping one lower its position
 - [silent-in-a-queue](silent-in-a-queue.md): A node on a narrow link took its keeper for silent, and had its feed sent twice
 - [silent-writer](silent-writer.md): A primary that takes writes out of the keepers' reach passes for dead (assumed)
@@ -185,10 +195,10 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [TA1](TA1.md): A scout overlooked writes from just before `ALTER DATABASE ... SET TABLESPACE`
 - [TA2](TA2.md): A copied slot skipped an acknowledged commit
 - [TA4](TA4.md): Rows that were moved out of a default partition read as absent
+- [TC11](TC11.md): Another cluster's node with a known name replaced the cluster's store
 - [TC2](TC2.md): Restarting the one up-to-date node was taken for a rollback
 - [TC3](TC3.md): A release at repeatable read missed a write that had got a token
 - [TC5](TC5.md): A take with an abandoned release's receipt was served
-- [TC11](TC11.md): Another cluster's node with a known name replaced the cluster's store
 - [TD5](TD5.md): With a replica marked out, a deposed primary alone proved freshness
 - [TD6](TD6.md): An old leader that came back after its mark read stale
 - [TE2](TE2.md): A removed shard's part stayed in tokens for ever
@@ -207,11 +217,6 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [TO2](TO2.md): A cluster put back the keys of another whose prefix lay inside its own
 - [TO6](TO6.md): A new primary key routed a table by another column
 - [torn-seed](torn-seed.md): A snapshot was torn by a migration just after a shard's last replica was unlisted
-- [V805](V805.md): A migration that stalled on a lone primary tore a snapshot
-- [R903](R903.md): Listing a shard's first replica took a session back
-- [R904](R904.md): A stalled commit to a newly published table left its replaced row cached
-- [V812](V812.md): A migration that stalled on a lone primary took a session back
-- [settled-wrong-look](settled-wrong-look.md): A lone primary's positions left tokens too early, or never
 - [TQ2](TQ2.md): A new standby was taken for a member that was down
 - [TQ6](TQ6.md): A standby that was cut off after a segment switch was not noticed
 - [TR2](TR2.md): A misplaced row's record was erased while its table could not be routed
@@ -220,6 +225,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [TT2](TT2.md): After a restore onto another member, a switchover back passed for the return of the discarded log
 - [TT6](TT6.md): An upgraded cluster that was started again after a rollback passed for a new upgrade
 - [twin-prepared](twin-prepared.md): A prepared commit on a server that was never admitted was missed
+- [twin-scout](twin-scout.md): What a scout had read on one twin hid the other's writes after a third promotion
 - [twins-audit](twins-audit.md): A twin's write below the fork passed for housekeeping
 - [twins-witness](twins-witness.md): A twin's follower vouched for the other twin's log
 - [two-stale-seeds](two-stale-seeds.md): Two stale reads in the simulator, one of them the model's
@@ -227,9 +233,9 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [U2](U2.md): With `patroni`, a member that took the leader key and lost it could be promoted unseen
 - [U3](U3.md): Three wrong answers in 1.2 million simulated runs
 - [UA4](UA4.md): A replica behind an unlisted relay was given another standby's connection
+- [UB12](UB12.md): A refused row read as absent while its drained shard was down
 - [UB2](UB2.md): A write that committed just after its bucket's release read as absent
 - [UB3](UB3.md): A misplaced row that had been refused read as absent after a restart
-- [UB12](UB12.md): A refused row read as absent while its drained shard was down
 - [UD3](UD3.md): A database's own `transaction_timeout` kept a half-sent fill alive
 - [UD4](UD4.md): A strict read saw a commit that the synchronous replica had half received
 - [UE1](UE1.md): A write that commits while its bucket's release is running reads as absent
@@ -261,24 +267,26 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [UQ6](UQ6.md): A replica whose URL had changed was taken for a removed one
 - [V503](V503.md): A grant on a schema passed for its rename
 - [V604](V604.md): A latch slept under another parent
+- [V801](V801.md): A watched key that was sent again stayed leased under lag
+- [V805](V805.md): A migration that stalled on a lone primary tore a snapshot
+- [V808](V808.md): A watched key that was sent again kept a replaced row as current
+- [V812](V812.md): A migration that stalled on a lone primary took a session back
 - [W1](W1.md): A write that was open across DDL which does not wait for it, or DDL that was undone unseen, left wrong rows
-- [W2](W2.md): A Go session went back after a multi-get
-- [W3](W3.md): A lone `url` moved to a promoted standby, and the old primary went on proving freshness
-- [W4](W4.md): Rows depended on output settings, `money` had the wrong scale, and a table's access method was ignored
-- [W807](W807.md): An old disk undid the drop of a node without etcd
-- [W8](W8.md): A rolled-back savepoint was served
 - [W10](W10.md): One slip in a move gave wrong rows
 - [W13-reindex](W13-reindex.md): Absences outlived the `REINDEX` that brought their rows back
 - [W15](W15.md): A partition with a primary key of its own left stale rows
 - [W17](W17.md): A wrong entry could not be cleared
+- [W2](W2.md): A Go session went back after a multi-get
+- [W3](W3.md): A lone `url` moved to a promoted standby, and the old primary went on proving freshness
 - [W302](W302.md): A name that was pointed at another relation inherited a silent shard's check
 - [W305](W305.md): A mark still ended when its member restarted
-- [V801](V801.md): A watched key that was sent again stayed leased under lag
-- [V808](V808.md): A watched key that was sent again kept a replaced row as current
+- [W4](W4.md): Rows depended on output settings, `money` had the wrong scale, and a table's access method was ignored
 - [W401](W401.md): Over a Unix socket, a row that always existed read as absent
 - [W403](W403.md): A snapshot took writes if its source's set-up came by a Unix socket
 - [W501](W501.md): A side copy was admitted because the primary had been restored to before its fork
 - [W503](W503.md): A restarted side copy was admitted after its primary's restore
+- [W8](W8.md): A rolled-back savepoint was served
+- [W807](W807.md): An old disk undid the drop of a node without etcd
 - [X212](X212.md): A setting of Freshet's own role hid a weak default
 - [Y301](Y301.md): A direct read hid a session's write from `rollout`
 - [Y305](Y305.md): Under Helm, a `where` could not have a text of several words
@@ -290,6 +298,8 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 
 - [abandoned-take](abandoned-take.md): No `LOST` for a write on a shard whose take no node had seen
 - [C204](C204.md): A fallback hid a lost write
+- [C901](C901.md): A lent query dropped a lost read from the token
+- [C911](C911.md): A query hid a restore of the store to before a move
 - [D202](D202.md): No LOST for a reader after an undone failover
 - [D208](D208.md): No LOST after a restore and a restart that no node saw
 - [D209](D209.md): No LOST for a write on a twin that no keeper saw
@@ -333,6 +343,8 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [N709](N709.md): A cached page gave an empty session a stranger's past
 - [nodeless-seizure](nodeless-seizure.md): With no node, `rollout` missed a seizure or a restore
 - [O201](O201.md): No LOST after a dump was restored over the database
+- [O901](O901.md): A former owner seized its bucket back with older rows, and its sessions got no LOST
+- [O902](O902.md): A move after a restore hid the loss
 - [query-only-loss](query-only-loss.md): A write that a session saw only through its query was lost with no report
 - [R501](R501.md): A dump without schema freshet was restored with no LOST
 - [R502](R502.md): With no event triggers, most restores of a plain table gave no LOST
@@ -365,13 +377,14 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [UK4](UK4.md): No LOST for a whole shard's token, after all shards were restored to before two moves
 - [UN4](UN4.md): One account of a removed shard hid another with the same number (partly open)
 - [unnoted-twin](unnoted-twin.md): A twin's write with no note was kept after the next failover
+- [unseen-standby](unseen-standby.md): A lone `url`'s failover took a session back with no `LOST`
 - [UP2](UP2.md): A reader got no LOST after a restore, if the log was last seen at a segment's end
 - [V401](V401.md): A record that came by a dump hid a loss
 - [V403](V403.md): A dump's note hid the loss of a recorded token
 - [V406](V406.md): One table's restore was silent in three set-ups (the rest is assumed)
-- [unseen-standby](unseen-standby.md): A lone `url`'s failover took a session back with no `LOST`
 - [V601](V601.md): A dump that followed a rename in one transaction gave no LOST
 - [V703](V703.md): An undone seizure hid a real one once the bucket was back
+- [V810](V810.md): The example's live page hid a lost write
 - [W6](W6.md): LOST comes on another key than the one that lost its write (partly open)
 - [W602](W602.md): A node that restarted across a rollback with memory forgot it (mostly open)
 - [W605](W605.md): A reset of all statistics hid a reset of the log
@@ -399,15 +412,19 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [N37](N37.md): An epoch that was used twice hid a move from a token
 - [O203](O203.md): A release beside a rewrite gave a receipt for no rows
 - [O206](O206.md): A migration beside a take committed without its triggers
+- [O808](O808.md): Rows that a migration brought after a release were deleted with the move's leftovers
+- [O809](O809.md): A take accepted a copy in an unlogged partition
+- [O903](O903.md): A take after a seizure was taken for a repeat, and compared nothing
+- [O904](O904.md): With no event triggers, a partition that was attached during a move lost its rows
 - [overtaken-publish](overtaken-publish.md): One migration published a table that another had made unfit
 - [Q201](Q201.md): A migration sent as one query dropped the row triggers
 - [Q206](Q206.md): Ranges of two types left a table without a bucket test
 - [renamed-in-a-move](renamed-in-a-move.md): A renamed table took writes in a released bucket
 - [TA3](TA3.md): After a rolled-back savepoint, a write to a new partition or a newly published table was never streamed
 - [take-before-mover](take-before-mover.md): A mover's open delete committed after the take, and the new owner lost the row
+- [TC10](TC10.md): `take` vouched for a copy that its own transaction had yet to commit
 - [TC4](TC4.md): A move in the middle of the upgrade wrecked the new shard's epoch
 - [TC6](TC6.md): No check of routing covered buckets that a shard had once owned
-- [TC10](TC10.md): `take` vouched for a copy that its own transaction had yet to commit
 - [TJ2](TJ2.md): A member that was marked out vouched for a move's copy
 - [TJ7](TJ7.md): Neither a move nor the set-up checked a table whose routing did not fit
 - [TKT2](TKT2.md): The simulator released a bucket under a prepared transaction
@@ -423,6 +440,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [unread-rewrite](unread-rewrite.md): Two migrations changed rows' buckets unchecked
 - [unready-fleet](unready-fleet.md): Nodes that started beside an open write transaction served reads, and were not ready
 - [unseen-detach](unseen-detach.md): A partition that was detached unseen took writes to released buckets
+- [unseen-swap](unseen-swap.md): With no event triggers, a table that was swapped in after a release lost that bucket's rows
 - [UR1](UR1.md): A row written during a release hid behind one update, if the node heard of the release first
 - [V302](V302.md): Another earlier set-up still reopened released buckets
 - [weak-receipt](weak-receipt.md): A move accepted a copy that had lost writes to columns that are not cached
@@ -461,6 +479,8 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [R701](R701.md): `COMMENT ON TABLE` gave every session `LOST`
 - [R702](R702.md): A move that copied a partition's dump gave the new shard's sessions `LOST` (partly open)
 - [R704](R704.md): With no event triggers, a table that was unfit for a while passed for restored
+- [R801](R801.md): A new keeper doubts a quorum whose replicas are cut off
+- [R802](R802.md): With an uncached column, a token lasts for 10 moves, not 15
 - [rare-alarms](rare-alarms.md): Two histories gave LOST though no write was lost
 - [returned-log](returned-log.md): A false `LOST` after a log that had been cut short came back (open for tokens with no record)
 - [row-after-lost](row-after-lost.md): A discarded row could follow its `LOST`
@@ -486,6 +506,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [V504](V504.md): Dropping a partition under a dump's settings gave LOST
 - [V603](V603.md): A recycled partition made a later dump of the schema pass for a restore
 - [V702](V702.md): A partition's move by dump still gave `LOST` at repeatable read
+- [V806-go](V806-go.md): A Go watch brought lost writes back to its session
 - [W13-upgrade](W13-upgrade.md): A clean pg_upgrade gave LOST
 - [W406](W406.md): A write just after a dump's restore got `LOST`
 - [W502](W502.md): A reader got `LOST` after a clean restart
@@ -513,26 +534,16 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [C210](C210.md): `Commit` failed under `PGSSLCERTMODE=require`
 - [C211](C211.md): The browser script dropped one store's token
 - [C212](C212.md): A write's error was `Retryable`
+- [C902](C902.md): `GetOn` hung on a silent primary
+- [C903](C903.md): A write that was rolled back was said to be on the primary
+- [C913](C913.md): Holding a response broke Gin's status and headers
+- [cursor-commit](cursor-commit.md): A test left out cursors whose commit fails
 - [D213](D213.md): `Decode` gave a row another table's types
 - [F152](F152.md): The middleware made gin's streaming handlers panic
+- [F164](F164.md): Under a tracer, Django's connections stayed unwrapped
 - [G301](G301.md): A browser evicted a write's cookie, and the site's login
 - [G303](G303.md): `Decode` rounded numbers, and passed on a `bytea`'s base64
 - [J207](J207.md): An idle redis-py never found the new pods
-- [N12](N12.md): After a crash, `Commit` said that a write was on the primary when it was not
-- [N13](N13.md): A commit that succeeded gave an error that was `pgconn.SafeToRetry`
-- [N17](N17.md): rueidis cached rows after all
-- [N41](N41.md): Each `Commit` that timed out left a backend on the primary
-- [N51](N51.md): `Commit` deadlocked on megabytes of keys
-- [N403](N403.md): Unexported fields always compared equal
-- [N404](N404.md): A slow response's cookie hid a browser's write
-- [N408](N408.md): A shared cache's 304 made a caller drop its token
-- [N409](N409.md): `Decode` left a field zero above a deeply embedded `UnmarshalJSON`
-- [N501](N501.md): One process locked out a visitor with no login cookie
-- [N504](N504.md): Cookies did not reach another host, or come back with another site's `POST` (an assumption remains)
-- [N506](N506.md): At 40 to 64 shards, one process's cookies outgrew nginx
-- [N605](N605.md): At 64 shards, the token's header outgrew nginx (open for one request that touches most of them)
-- [N703](N703.md): `Options.CookieDomain` ended sessions at a service's other domains
-- [N705](N705.md): A refused transaction leaves phpredis's connection in it for good (a defect of phpredis)
 - [J801](J801.md): Abandoned token queries used up the primary's connections
 - [J802](J802.md): `cache.fetch` ignored its abort signal
 - [J803](J803.md): `cache.fetch` turned a POST into a GET
@@ -553,46 +564,33 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [J902](J902.md): `writeHeader` sent no token
 - [J903](J903.md): A read that had lost its session hid a lost write
 - [J904](J904.md): A job's session missed a write that a queue ran
-- [query-timeout-token](query-timeout-token.md): A `pg.Query` timed out while it waited for its token
-- [late-cancel](late-cancel.md): A late request to cancel hit the next statement in Node.js
-- [unanswered-request](unanswered-request.md): A request with no response stayed open for good
-- [cursor-commit](cursor-commit.md): A test left out cursors whose commit fails
-- [F164](F164.md): Under a tracer, Django's connections stayed unwrapped
-- [V807](V807.md): A Python watch brought lost parts back, or reported a loss twice
-- [V809](V809.md): A watch that went on after a fork was silent for ever
-- [Y801](Y801.md): An interrupted read stopped all later ones
-- [Y802](Y802.md): An interrupted read emptied its session
-- [Y803](Y803.md): `close()` in a signal handler hung
-- [Y804](Y804.md): A streamed body lost the session that it had entered
-- [Y806](Y806.md): A commit raised another error than the server's
-- [Y807](Y807.md): A committed `atomic` block raised
-- [Y808](Y808.md): Pages that only read waited for replicas
-- [Y809](Y809.md): A 500 used up a `LOST`
-- [Y811](Y811.md): The line for SQLAlchemy missed open connections
-- [Y812](Y812.md): The token's query ate notifications
-- [Y813](Y813.md): A job's time limit was swallowed
-- [Y814](Y814.md): A daemon's first read closed its files
-- [Y815](Y815.md): After a fork under gevent, a read gave another key's row
-- [Y816](Y816.md): Under gevent, TLS spun on a frozen node
-- [Y817](Y817.md): Under eventlet, a write committed and then raised
-- [Y818](Y818.md): A pool's ping counted as a write
-- [Y819](Y819.md): Stopped event loops were kept
-- [Y901](Y901.md): A committed write hung on a silent server
-- [Y902](Y902.md): The token's query stranded notifications
-- [Y903](Y903.md): One late packet hid a later write's loss
-- [Y904](Y904.md): The wrapper cancelled the application's statement
-- [Y905](Y905.md): A pool's thread wrote through a view unseen
 - [joined-watch](joined-watch.md): A Python watch could drop its session's writes
-- [t-strings](t-strings.md): Each t-string counted as a write
+- [late-cancel](late-cancel.md): A late request to cancel hit the next statement in Node.js
+- [N12](N12.md): After a crash, `Commit` said that a write was on the primary when it was not
+- [N13](N13.md): A commit that succeeded gave an error that was `pgconn.SafeToRetry`
+- [N17](N17.md): rueidis cached rows after all
+- [N403](N403.md): Unexported fields always compared equal
+- [N404](N404.md): A slow response's cookie hid a browser's write
+- [N408](N408.md): A shared cache's 304 made a caller drop its token
+- [N409](N409.md): `Decode` left a field zero above a deeply embedded `UnmarshalJSON`
+- [N41](N41.md): Each `Commit` that timed out left a backend on the primary
+- [N501](N501.md): One process locked out a visitor with no login cookie
+- [N504](N504.md): Cookies did not reach another host, or come back with another site's `POST` (an assumption remains)
+- [N506](N506.md): At 40 to 64 shards, one process's cookies outgrew nginx
+- [N51](N51.md): `Commit` deadlocked on megabytes of keys
+- [N605](N605.md): At 64 shards, the token's header outgrew nginx (open for one request that touches most of them)
+- [N703](N703.md): `Options.CookieDomain` ended sessions at a service's other domains
+- [N705](N705.md): A refused transaction leaves phpredis's connection in it for good (a defect of phpredis)
+- [node-cursor-token](node-cursor-token.md): In Node.js, a write through a cursor, `COPY` or a queue of statements got no token
+- [node-late-ticket](node-late-ticket.md): The Node.js package reported a commit as failed, when only its ticket had timed out
+- [node-watch-clock](node-watch-clock.md): A Node.js watch forgot a node's hidden pause
+- [numeric-rounded](numeric-rounded.md): Decode rounded a numeric integer into a float
+- [prisma-batches](prisma-batches.md): Prisma's batches got no token if a tick's first caller had no session
 - [python-cancelled-commit](python-cancelled-commit.md): A cancelled commit could hang
 - [python-cut-token](python-cut-token.md): Django's middleware cut a long token
-- [V806-node](V806-node.md): A Node.js watch brought lost writes back, repeated a loss, or gave a lost row
-- [V813](V813.md): One deeply nested row stopped all of a Node.js process's watches
-- [node-watch-clock](node-watch-clock.md): A Node.js watch forgot a node's hidden pause
-- [node-cursor-token](node-cursor-token.md): In Node.js, a write through a cursor, `COPY` or a queue of statements got no token
-- [prisma-batches](prisma-batches.md): Prisma's batches got no token if a tick's first caller had no session
-- [node-late-ticket](node-late-ticket.md): The Node.js package reported a commit as failed, when only its ticket had timed out
-- [numeric-rounded](numeric-rounded.md): Decode rounded a numeric integer into a float
+- [query-timeout-token](query-timeout-token.md): A `pg.Query` timed out while it waited for its token
+- [t-strings](t-strings.md): Each t-string counted as a write
+- [T805](T805.md): Bursts of writes leave more cookies than a proxy takes
 - [TB2](TB2.md): The token of a write was lost with its redirect
 - [TB4](TB4.md): With redis-py, `get_many` of one key failed
 - [TB5](TB5.md): `pgx.BeginFunc` reported a committed write as failed
@@ -616,14 +614,23 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [UH2](UH2.md): A JSON string was read as base64 into a slice of a named `uint8`
 - [UJ3](UJ3.md): `Decode` gave wrong fields for three shapes of struct
 - [UM6](UM6.md): `Decode` gave an overridden field a column that it did not name
+- [unanswered-request](unanswered-request.md): A request with no response stayed open for good
 - [uncached-greeting](uncached-greeting.md): The cookie `freshet_jar` kept a shared cache empty
 - [UP3](UP3.md): `Decode` gave a composite to `UnmarshalJSON` when a `json` tag fitted another member
 - [UP4](UP4.md): `CommitSQL` could outlast its context
 - [UR3](UR3.md): `Decode` weighed an embedded field against only one outer field
-- [W9](W9.md): `Session.Commit` stored other data than `COMMIT`
+- [V806-node](V806-node.md): A Node.js watch brought lost writes back, repeated a loss, or gave a lost row
+- [V807](V807.md): A Python watch brought lost parts back, or reported a loss twice
+- [V809](V809.md): A watch that went on after a fork was silent for ever
+- [V813](V813.md): One deeply nested row stopped all of a Node.js process's watches
+- [V814](V814.md): A large row on a slow link stopped all of a client's watches
 - [W13-decode](W13-decode.md): `Decode` left fields empty
 - [W16](W16.md): Tokens were lost between services
 - [W706](W706.md): After a refused transaction, phpredis got other keys' rows
+- [W808](W808.md): A stopping node redirects clients that are not in cluster mode
+- [W809](W809.md): A forwarded read with a bad token got `TRYAGAIN`
+- [W810](W810.md): A client that is not in cluster mode cannot watch a key that its node lacks
+- [W9](W9.md): `Session.Commit` stored other data than `COMMIT`
 - [write-collapse](write-collapse.md): Writes by `Commit` do not recover from a stall (open)
 - [Y304](Y304.md): `Decode` refused some large floats for fields of their own width
 - [Y306](Y306.md): Notes did not merge in the browser script
@@ -632,6 +639,28 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [Y401](Y401.md): Queries alone filled a browser with cookies
 - [Y413](Y413.md): Queries of 64 shards outgrow nginx's buffer
 - [Y414](Y414.md): A caller without cookies got no token for its write
+- [Y801](Y801.md): An interrupted read stopped all later ones
+- [Y802](Y802.md): An interrupted read emptied its session
+- [Y803](Y803.md): `close()` in a signal handler hung
+- [Y804](Y804.md): A streamed body lost the session that it had entered
+- [Y806](Y806.md): A commit raised another error than the server's
+- [Y807](Y807.md): A committed `atomic` block raised
+- [Y808](Y808.md): Pages that only read waited for replicas
+- [Y809](Y809.md): A 500 used up a `LOST`
+- [Y811](Y811.md): The line for SQLAlchemy missed open connections
+- [Y812](Y812.md): The token's query ate notifications
+- [Y813](Y813.md): A job's time limit was swallowed
+- [Y814](Y814.md): A daemon's first read closed its files
+- [Y815](Y815.md): After a fork under gevent, a read gave another key's row
+- [Y816](Y816.md): Under gevent, TLS spun on a frozen node
+- [Y817](Y817.md): Under eventlet, a write committed and then raised
+- [Y818](Y818.md): A pool's ping counted as a write
+- [Y819](Y819.md): Stopped event loops were kept
+- [Y901](Y901.md): A committed write hung on a silent server
+- [Y902](Y902.md): The token's query stranded notifications
+- [Y903](Y903.md): One late packet hid a later write's loss
+- [Y904](Y904.md): The wrapper cancelled the application's statement
+- [Y905](Y905.md): A pool's thread wrote through a view unseen
 
 ### Rights and secrets
 
@@ -657,12 +686,14 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [restored-rights](restored-rights.md): A restore without privileges opens Freshet's functions
 - [strangers-lock](strangers-lock.md): Any role could hang every step of a move
 - [strangers-trigger](strangers-trigger.md): A stranger's trigger holds up a set-up
+- [T804](T804.md): Any role could write `freshet.released`, and hang a take
 - [T902](T902.md): A stranger's prepared query holds up a take (open)
 - [TQ4](TQ4.md): A rollout showed the columns of a table that an edit had added without them
 - [U503](U503.md): A stranger's lock failed a set-up, which did not name it
 - [V305](V305.md): Any login could hold up migrations
 - [V306](V306.md): Any login hid one cluster from another
 - [V505](V505.md): An ancestor's partition key ran as the reader
+- [V804](V804.md): One Redis connection took all of a node's room for watches
 - [W12](W12.md): A removed column, a password or a key could leak, and `tls` and `AUTH` were accepted to no effect
 - [X208](X208.md): An owner's partition key ran as the set-up's role
 
@@ -670,13 +701,22 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 
 - [confirm-savepoint](confirm-savepoint.md): `freshet.confirm()` did nothing under a savepoint
 - [F139](F139.md): An implicit cast to text stopped the set-up
+- [F160](F160.md): `keep_reads` lets a list's index go
+- [F161](F161.md): `keep_reads` says that a concurrent drop is undone, and leaves the index dead
+- [F162](F162.md): `keep_reads` has only some of the nodes' rules
 - [flusher](flusher.md): No move was possible after a failover on PostgreSQL 16
 - [H3](H3.md): The publication made the application's updates fail
 - [H7](H7.md): The set-up stopped a subscriber of all tables
+- [L813](L813.md): Probes delayed the application's writes beside a job with many locks
 - [missing-chunk](missing-chunk.md): `VACUUM FULL` failed with "missing chunk" beside a paused node (PostgreSQL's own)
+- [move-deadlock](move-deadlock.md): A move deadlocked with a migration of two tables
 - [mover-confirm](mover-confirm.md): A mover of the last release could not call `freshet.confirm`
 - [O205](O205.md): Tokens failed during an upgrade's set-up
 - [O207](O207.md): A primary that crashed in a move failed its recovery
+- [O802](O802.md): Release 0.5's program in Patroni's callback cannot read `copies: auto`
+- [O804](O804.md): After etcd is restored under running nodes, the next failover takes no writes
+- [O805](O805.md): An added shard's set-up silently switched tickets off
+- [O806](O806.md): After a dump was restored into PostgreSQL 18, updates of a table with a generated column failed
 - [Q205](Q205.md): A lock's time-out left a table that took no update
 - [R604](R604.md): A superuser's first set-up failed if another role owned the database
 - [R608](R608.md): Dropping one table's partition failed another's migration
@@ -696,7 +736,6 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [V303](V303.md): Reading a table as its owner refuses three commands
 - [V502](V502.md): A schema's change of owner locked its cached tables
 - [V506](V506.md): Concurrent indexes failed each other at serializable
-- [move-deadlock](move-deadlock.md): A move deadlocked with a migration of two tables
 - [V507](V507.md): A parallel restore of a cached partitioned table deadlocked
 - [V605](V605.md): A side copy was held after each restart, with no lasting remedy named
 - [V701](V701.md): A set-up failed if its role had no right to a column's type
@@ -711,10 +750,10 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [astray-promotion](astray-promotion.md): Promoting a replica that was ahead of a restore kept the restored log's rows
 - [busy-promotion](busy-promotion.md): A keeper closed the one stream that outlives a failover
 - [changed-password](changed-password.md): A lone server's new password refused strict reads
+- [CI17](CI17.md): A new keeper made a stranger of a connection that the last one saw a replica leave
 - [CI2](CI2.md): A large row that arrived slowly failed its fill
 - [CI5](CI5.md): A node took its own work on a large row for the member's silence
 - [CI9](CI9.md): A distant or busy member was never probed
-- [CI17](CI17.md): A new keeper made a stranger of a connection that the last one saw a replica leave
 - [copies-backlog](copies-backlog.md): A starved node's proofs can lapse once in a cold start
 - [D205](D205.md): A promoted standby was not admitted once it was listed
 - [dead-poolers](dead-poolers.md): Misses were refused while the replicas' poolers were down, though the primary's worked
@@ -725,12 +764,15 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [F145](F145.md): A margin on every sequence stopped a shard's reads for good
 - [F146](F146.md): An application's event trigger failed migrations of cached tables
 - [F147](F147.md): Beside `auth_delay`, a change of password stopped a lone server's misses
-- [H6](H6.md): An overloaded node answered nothing
+- [filled-while-away](filled-while-away.md): A returning node skipped rows that were filled while it was away
+- [forked-shares](forked-shares.md): At a promotion both keepers let go of their shares, and no miss was filled for a second
+- [guard-without-scout](guard-without-scout.md): Just after a pair loses its replica, a keeper that cannot fill may become the guard
 - [H10](H10.md): One long token stalled a client, and a foreign part never left its session
 - [H401](H401.md): An `ANALYZE` on a deposed primary still stopped the shard
 - [H406](H406.md): A node that had been lost together with etcd stopped all reads when it returned
 - [H408](H408.md): A quorum never served after a restore to before its failover
 - [H507](H507.md): In a Turkish locale, a token waited for too few replicas
+- [H6](H6.md): An overloaded node answered nothing
 - [H606](H606.md): A reset of one kind of statistics made a restart count as a crash
 - [hangup-during-join](hangup-during-join.md): A `SIGHUP` that came while a node was joining was lost
 - [hasty-return](hasty-return.md): A node took a failover for undone, and dropped right entries
@@ -742,10 +784,17 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [J209](J209.md): Stock clients left a zone that had a node
 - [J210](J210.md): A roll failed stock clients' reads
 - [J211](J211.md): A primary's crash under Patroni empties a quorum shard
+- [jobs-on-many-shards](jobs-on-many-shards.md): Jobs on several shards at once dropped whole tables
 - [joining-for-ever](joining-for-ever.md): One of a cluster's first nodes could never join again
 - [just-listed](just-listed.md): A member that is promoted just after it was listed was not admitted
-- [K9](K9.md): Reads stop when a primary dies in the middle of a WAL record
 - [K12](K12.md): A step of the wall clock shifted a read's deadline, and a waiting reload dropped passwords
+- [K9](K9.md): Reads stop when a primary dies in the middle of a WAL record
+- [L802](L802.md): Beside a large open job, ordinary commits dropped rows that nobody wrote
+- [L804](L804.md): Large rows never fitted the advised memory
+- [L805](L805.md): One commit hung both keepers
+- [L809](L809.md): A lone node gave up its only stream beside an open transaction
+- [L810](L810.md): Beside a large open job, hits became 200 times slower
+- [L811](L811.md): Large rows that nobody read evicted rows that were being read
 - [late-first-fill](late-first-fill.md): A lone node's first miss timed out
 - [late-holder](late-holder.md): A node joined without the copies of a holder whose feed was late
 - [late-recovery](late-recovery.md): A fill was turned away just after its table had recovered
@@ -769,34 +818,32 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [never-admitted](never-admitted.md): A promoted member is not admitted after a restore of etcd
 - [no-successor](no-successor.md): A failover just after a cut needs a command
 - [other-stores-parts](other-stores-parts.md): A small store refuses a token of a large one
-- [P8](P8.md): A frozen shard failed another's misses
 - [P11](P11.md): A join while etcd was split stopped reads
 - [P202](P202.md): A quorum of two served no miss once a member was lost
 - [P203](P203.md): With its only synchronous replica down, a shard serves no miss (open without scouts)
-- [guard-without-scout](guard-without-scout.md): Just after a pair loses its replica, a keeper that cannot fill may become the guard
-- [R901](R901.md): A quorum refused all misses once a commit had waited for 20 s (open for new streams)
-- [R902](R902.md): After a pair had lost its replica, a scout's restart refused all misses (open if the probe reconnects too)
 - [P208](P208.md): An old primary that merely started again stopped all reads
+- [P8](P8.md): A frozen shard failed another's misses
 - [passing-disk-error](passing-disk-error.md): A passing error deleted saved rows
 - [pending-list](pending-list.md): A quorum was believed before commits waited for it
 - [postponed-beat](postponed-beat.md): A fill fails on a connection that its member has ended as idle
 - [prisma-strangers](prisma-strangers.md): Under Prisma, a session got another user's token
 - [proofless-guard](proofless-guard.md): A keeper with no proof kept its share, and half of the misses were refused
-- [forked-shares](forked-shares.md): At a promotion both keepers let go of their shares, and no miss was filled for a second
 - [Q204](Q204.md): Another table's writes emptied a partitioned table
 - [Q209](Q209.md): Two harmless migrations dropped every row
-- [R4](R4.md): Restarts beside an open transaction left a shard with no stream
-- [R6](R6.md): A large column that is not cached, or a keeper's restart during late decoding, emptied the shard
-- [R7](R7.md): Reads stop after Patroni's promotion in strict mode
 - [R10](R10.md): Keepers that lost the store were not replaced
 - [R11](R11.md): An etcd that restarted empty emptied every shard
 - [R12](R12.md): No fill succeeded 45 ms from the store
 - [R13](R13.md): A serializable default refused every miss
 - [R16](R16.md): Ordinary writes ended every scout at the same commit
+- [R4](R4.md): Restarts beside an open transaction left a shard with no stream
 - [R402](R402.md): After etcd was emptied in an upgrade, new nodes awaited the old ones for good
 - [R403](R403.md): A def741c node discarded a new keeper's catalog
 - [R504](R504.md): A quorum was refused once Patroni had demoted its primary
 - [R505](R505.md): A table's dump from before a move was restored as an empty table
+- [R6](R6.md): A large column that is not cached, or a keeper's restart during late decoding, emptied the shard
+- [R7](R7.md): Reads stop after Patroni's promotion in strict mode
+- [R901](R901.md): A quorum refused all misses once a commit had waited for 20 s (open for new streams)
+- [R902](R902.md): After a pair had lost its replica, a scout's restart refused all misses (open if the probe reconnects too)
 - [raced-leave](raced-leave.md): A node that stopped just after etcd had lost its data failed to leave
 - [reload-doubt](reload-doubt.md): Without a superuser's set-up, any reload of PostgreSQL suspends the quorum (open)
 - [repeated-piece](repeated-piece.md): A node that changes streams can ask for a piece of the feed again (open)
@@ -814,8 +861,8 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [slow-recovery](slow-recovery.md): Saved rows were refused when PostgreSQL took a minute to return
 - [stuck-rejoin](stuck-rejoin.md): The nodes of a zone that came back stayed joining
 - [TB9](TB9.md): Adding a nullable `money` column dropped all of the table's entries
-- [TC8](TC8.md): A rollout never took effect if etcd lost its data half way
 - [TC12](TC12.md): A move's copy could make nodes refuse a table's absent rows until the take
+- [TC8](TC8.md): A rollout never took effect if etcd lost its data half way
 - [TD1](TD1.md): N20's fix refused written keys while the synchronous replica could not tell how far it was
 - [TD3](TD3.md): N27's fix emptied the shard when Patroni restarted a crashed primary
 - [TD4](TD4.md): A primary that was marked out on purpose stopped the shard at a keeper's next start
@@ -834,10 +881,10 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [TI7](TI7.md): Clients that stalled in small requests shut out large replies
 - [TI8](TI8.md): A Redis session that only committed was refused for good
 - [TJ1](TJ1.md): A take by the tables' owner waited for no standby
-- [TJ4](TJ4.md): Removing a lost replica stops the shard's reads up to a minute later
-- [TJ5](TJ5.md): Replacing a marked replica in one reload stopped the shard's reads
 - [TJ11](TJ11.md): A member that came back without its name was counted as an unlisted standby
 - [TJ13](TJ13.md): A new node at a dead node's address rejected itself, and exited
+- [TJ4](TJ4.md): Removing a lost replica stops the shard's reads up to a minute later
+- [TJ5](TJ5.md): Replacing a marked replica in one reload stopped the shard's reads
 - [TK1](TK1.md): A joining node whose file had a placeholder for a date stopped every read
 - [TK2](TK2.md): A rollout that replaces a replica ends with every read refused
 - [TKT1](TKT1.md): A set-up waited for the tickets of other tables
@@ -873,8 +920,8 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [UA6](UA6.md): A diverged member with a slot and the default name was taken for an unlisted standby
 - [UA7](UA7.md): A keeper that missed `freshet promoted` brought the refusal back
 - [UB1](UB1.md): A split of buckets turned a refused row into an absent one
-- [UB9](UB9.md): One dead shard stopped reads of a healthy one
 - [UB10](UB10.md): Fills failed for a role that was granted only the cached columns
+- [UB9](UB9.md): One dead shard stopped reads of a healthy one
 - [UC1](UC1.md): A dead primary's unsent log got misses refused
 - [UC2](UC2.md): A reset of statistics passed for a rollback
 - [UC4](UC4.md): Strict reads of all keys were refused while one replica lacked a dead primary's last commit
@@ -887,6 +934,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [UN5](UN5.md): A shard that once had a replica is refused beside a batch job at every later start
 - [unprintable-default](unprintable-default.md): One table's default stopped every probe of its shard
 - [unrecorded-failover](unrecorded-failover.md): A quorum that fails over while etcd is down is refused (open)
+- [unsaved-patch](unsaved-patch.md): A lone node saved no row that awaited a new column
 - [unseen-end](unseen-end.md): A client never reconnected after all nodes had stopped
 - [untraced-seeds](untraced-seeds.md): A spot check accused a right entry after a rollback
 - [UO2](UO2.md): Bursts of misses on two tables shut out modest clients
@@ -897,12 +945,20 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [UT2](UT2.md): A copy back just after a release has the table's absences refused
 - [UU1](UU1.md): Builds that printed the same formats refused each other
 - [V404](V404.md): A cancelled wait left a token that claimed a record (open on PostgreSQL 16)
-- [W5](W5.md): An old oversized fill failed a later strict read
-- [W7](W7.md): etcd granted a longer lease than was asked for, so a change of members did not wait for a cut-off node
+- [V803](V803.md): A busy large row starved new watches
 - [W303](W303.md): A side copy was listed during a cut, and stopped the shard afterwards
 - [W402](W402.md): A refused `CREATE INDEX CONCURRENTLY` stopped a table's misses
 - [W407](W407.md): Over a Unix socket, a look-up's misses were refused at half the limit
 - [W408](W408.md): A table counted as checked after its check had failed
+- [W5](W5.md): An old oversized fill failed a later strict read
+- [W7](W7.md): etcd granted a longer lease than was asked for, so a change of members did not wait for a cut-off node
+- [W801](W801.md): A rolling restart after ADD COLUMN lost nearly every row
+- [W803](W803.md): A restarted node of five copied nothing from its peers
+- [W804](W804.md): A GRANT voided the saved rows
+- [W805](W805.md): An open transaction kept a restarted cluster at no hits
+- [W806](W806.md): DDL with no later write left nothing to save
+- [W812](W812.md): A rebuilt replica voided the saved rows
+- [W813](W813.md): A default of 3 kB dropped every row
 - [waiting-receiver](waiting-receiver.md): Replay from an archive went unnoticed while the receiver lived
 - [woken-primary](woken-primary.md): A woken primary's earlier writes stop its shard (open for their keys)
 - [X402](X402.md): Nodes that refuse fail a writer's queries at a share of 0
@@ -927,11 +983,15 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [H1](H1.md): A frozen node held a table lock and a slot
 - [H2](H2.md): Go clients and dead nodes used up a replica's connections
 - [H4](H4.md): Many clients that never read took a node to gigabytes
+- [H705](H705.md): After a seizure, a read of a reference table crashed the node
 - [H8](H8.md): A stream's side connections kept an old password
 - [H9](H9.md): With `etcd.user`, every renewal logged in again
-- [H705](H705.md): After a seizure, a read of a reference table crashed the node
 - [K10](K10.md): Slots kept more WAL than the 30 s that was promised
 - [K13-gate](K13-gate.md): A locked table still cost another table its misses
+- [L801](L801.md): A scout's memory grew with a job's savepoints
+- [L803](L803.md): The last save of large rows took a node past its memory
+- [L806](L806.md): Forwarding large rows took a node past its memory
+- [L808](L808.md): Concurrent misses of large rows were each read several times
 - [large-default](large-default.md): An added column's default went whole into every node's catalog
 - [long-rounds](long-rounds.md): An overloaded node stopped its probes, and lost its connections again and again
 - [many-farewells](many-farewells.md): Every node connects to a server that is unlisted while the keepers are silent
@@ -944,10 +1004,10 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [N55](N55.md): One miss cost several origin reads when probes were slow
 - [N57](N57.md): After a switch of WAL segments, each read of a session was a fill
 - [N61](N61.md): The monitor checked the same few entries
+- [P10](P10.md): An oversized row was fetched again and again
 - [P3](P3.md): A storm of TLS handshakes let almost no client in
 - [P4](P4.md): A cold start with too little CPU answered nothing
 - [P9](P9.md): Idle clients used up the descriptors
-- [P10](P10.md): An oversized row was fetched again and again
 - [Q207](Q207.md): A long migration took quadratic time
 - [R14](R14.md): With the server's connections used up, each update emptied the shard
 - [R607](R607.md): A change of etcd's password started a storm of logins
@@ -967,37 +1027,41 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [U406](U406.md): Keepers of two releases emptied every table again and again
 - [U408](U408.md): Beside def741c's nodes, one miss cost up to four origin reads
 - [U501](U501.md): A smart shutdown waited for fills that came by `fill_url`
+- [UB11](UB11.md): A failover sent other shards' absent keys to the new primary
 - [UB4](UB4.md): A scan of keys read millions of rows a second
 - [UB5](UB5.md): Other shards' absent keys used up a shard's origin limit
 - [UB6](UB6.md): Cached absent keys were looked for on the other shards again and again
 - [UB7](UB7.md): A large move sent every shard's absent keys to its target
 - [UB8](UB8.md): A rolling restart cost origin reads
-- [UB11](UB11.md): A failover sent other shards' absent keys to the new primary
 - [UF2](UF2.md): A locked table's waiting reads cost another table part of a burst
 - [UM5](UM5.md): Copies of deleted rows kept an idle node busy
 - [unpaid-rows](unpaid-rows.md): A look-up's fill can read rows that it has not paid for
 - [UT1](UT1.md): A node crashed on a lost write of a shard that was seized and removed
 - [V602](V602.md): A new type for a routing column never got its locks
+- [waiting-fills](waiting-fills.md): Misses beside a stalled primary took a node past its memory
 - [watch-memory](watch-memory.md): Watches took a node past its memory
 - [Z301](Z301.md): One costly key had all of a look-up's misses refused
 
 ### Settings, marks and membership
 
 - [A4](A4.md): Nodes that were replaced under new names ignored their file
-- [CI8](CI8.md): A rollout beside an open transaction left both streams on one member
 - [CI13](CI13.md): A second process took the name of a node that was slow to object
 - [CI15](CI15.md): A node took etcd's loss of its data for its own removal
+- [CI8](CI8.md): A rollout beside an open transaction left both streams on one member
 - [cold-on-full-links](cold-on-full-links.md): A tier on full links stayed cold, and read each key from the origin many times
 - [extra-beat](extra-beat.md): A slow prober could vouch for a reload for which it had no evidence
+- [F167](F167.md): `data_dir: off` saved rows in a folder named `off`
+- [F168](F168.md): The sandbox misread three kinds of file
 - [forgotten-drop](forgotten-drop.md): Saved rows outlived a spot check's drop
 - [forgotten-home](forgotten-home.md): After a power cut, over 16 nodes took their own slots for another cluster's
 - [J203](J203.md): A mark ended when its member restarted
 - [J212](J212.md): A reload took a certificate that nobody trusted
 - [late-watchers](late-watchers.md): A few of a million watchers were told late (partly open)
-- [watch-suspend](watch-suspend.md): A watch passed for current after a suspend
 - [N39](N39.md): After etcd had been restored, an unedited file undid a change
 - [N40](N40.md): A keeper without etcd imposed its old `tables` on the other nodes
 - [N50](N50.md): Removing one member ended another's mark
+- [O801](O801.md): The chart with `savedRows: none` started no pod
+- [O807](O807.md): A change of etcd's password refuses reads while a member is down
 - [R404](R404.md): A mark ended when its member's URL got another user or option
 - [R405](R405.md): A new endpoint of the same etcd made keepers take each other for another cluster
 - [same-address](same-address.md): A second process displaced a slow node that advertised the same peer address
@@ -1027,16 +1091,17 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [W11](W11.md): Two clusters on one etcd merged, and a node that its peers rejected was ready
 - [W301](W301.md): Nodes that were restarted on a snapshot of etcd admitted a primary behind the others' back
 - [watch-crowd](watch-crowd.md): A crowd of watchers was told late
+- [watch-suspend](watch-suspend.md): A watch passed for current after a suspend
 - [watch-two-sets](watch-two-sets.md): A repeated call could hide a change for ever
 - [watch-unmoved](watch-unmoved.md): A cluster client's watch never recovered from a restart
 
 ### Misleading messages and docs
 
+- [A11](A11.md): `bypass on` reported success while every read failed
 - [A5](A5.md): `--check` passed an address that could not work
 - [A6](A6.md): A table that was swapped in by renaming was refused, and a dropped database had no recipe
 - [A8](A8.md): `doctor` advised what could not help
 - [A9](A9.md): `status` said "serving" during refusals
-- [A11](A11.md): `bypass on` reported success while every read failed
 - [blamed-primary](blamed-primary.md): `status` called the only primary a second one
 - [cancelled-wrong-shard](cancelled-wrong-shard.md): A commit whose wait was cancelled did not say that its shard was wrong
 - [CI11](CI11.md): A silent keeper's last problem hid the real reason for a refusal
@@ -1047,10 +1112,10 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [late-page](late-page.md): A page of statuses that was read late could exceed the origin limit
 - [left-slot](left-slot.md): Removing Freshet by the manual left a replication slot on each member
 - [libpq-parameters](libpq-parameters.md): A URL that `psql` accepts passed `--check`, and then could not connect
-- [N62](N62.md): `doctor` ignored marks
-- [N63](N63.md): `doctor` missed an unlisted standby that follows a replica
 - [N507](N507.md): The manual's `COMMIT;` ended psycopg2's transactions
 - [N606](N606.md): The manual's write in one round trip got a token with no record
+- [N62](N62.md): `doctor` ignored marks
+- [N63](N63.md): `doctor` missed an unlisted standby that follows a replica
 - [noisy-stop](noisy-stop.md): Each orderly stop logged an error
 - [planned-identity](planned-identity.md): The plan's advice let a harmless migration stop a table's reads
 - [R401](R401.md): The manual's change of the nodes' role refused every read
@@ -1059,14 +1124,14 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [TB3](TB3.md): A session that outgrew its token got status 400 for ever
 - [TC9](TC9.md): `doctor` was silent about a claim at the epoch of a release
 - [TF2](TF2.md): Rolling back a change of `routing` gave circular advice
+- [TJ10](TJ10.md): `doctor` gave buckets back to a shard that no longer had their rows
 - [TJ3](TJ3.md): After a mistaken promotion, `doctor` said to rewind the real primary
 - [TJ6](TJ6.md): The recipe for a lost shard's buckets does not end the refusals
-- [TJ10](TJ10.md): `doctor` gave buckets back to a shard that no longer had their rows
 - [TO1](TO1.md): `doctor`'s fix for `synchronous_standby_names` stopped every commit
-- [TO9](TO9.md): `doctor` advised a promotion beside a running primary
 - [TO10](TO10.md): `status` called the only primary a second one
 - [TO11](TO11.md): `doctor` with an outdated file advised a set-up that unpublishes a cached table
 - [TO12](TO12.md): `status` said that a restored table did not exist
+- [TO9](TO9.md): `doctor` advised a promotion beside a running primary
 - [TP5](TP5.md): After a rename of the routing column, a later restore was refused with a false reason
 - [TQ8](TQ8.md): The refusal for a doubted mark named a member's former name
 - [TR4](TR4.md): A take advised seizing buckets whose rows were not there
@@ -1089,12 +1154,24 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 
 ### Tests and rigs
 
-- [python-slow-node-test](python-slow-node-test.md): A test of probation counted on its other node being prompt
 - [A12](A12.md): An interrupted bench left a node running
 - [AU1](AU1.md): The trial `split-multi-gets` could not run its faults
 - [bench-any-failover](bench-any-failover.md): The bench excused a `LOST` after any shard's failover
-- [CI3](CI3.md): A test of open writers depended on the speed of the machine
-- [CI6](CI6.md): The sandbox killed a member that it was starting
+- [CI-autovacuum](CI-autovacuum.md): Tests of one server failed if autovacuum came during them
+- [CI-clock-leap](CI-clock-leap.md): A test failed when the machine's wall clock leapt
+- [CI-crowd](CI-crowd.md): Eight tests failed on a crowded machine, and two old failures did not repeat
+- [CI-early-listing](CI-early-listing.md): A test waited for ever for a fill that had no reason to start
+- [CI-etcd-port](CI-etcd-port.md): A test's etcd could not start again on its own port
+- [CI-first-probe](CI-first-probe.md): A test's write waited for a first probe as well as its admission
+- [CI-first-source](CI-first-source.md): Six tests needed a lone node to choose the replica's stream
+- [CI-late-callback](CI-late-callback.md): A late callback renewed the mark that a test had voided
+- [CI-late-generator](CI-late-generator.md): CI failed a test of answers because its generator was late
+- [CI-monitor-phase](CI-monitor-phase.md): A test took a spot check for a refill
+- [CI-piles](CI-piles.md): A test of cookies got the positions of another test
+- [CI-probers](CI-probers.md): The tests of probes lost their sessions when they were slow
+- [CI-silent-successor](CI-silent-successor.md): A test had 2 s to kill a primary
+- [CI-spied-clock](CI-spied-clock.md): A test of the Node.js package took a fake node's reply for a read
+- [CI-starved-zone](CI-starved-zone.md): A test lost a zone just as its cluster came out of a long stall
 - [CI10](CI10.md): A test could not listen again on the port of a node that it had closed
 - [CI12](CI12.md): A test of held rows raced with the pipeline that it had sent
 - [CI14](CI14.md): The simulator's replicas reconnected without new processes
@@ -1102,24 +1179,14 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [CI18](CI18.md): A test of the fills' memory ran into the limit on a batch's time
 - [CI19](CI19.md): The sandbox left a member that never caught up
 - [CI20](CI20.md): A child escaped the sandbox's pause or kill
-- [CI-autovacuum](CI-autovacuum.md): Tests of one server failed if autovacuum came during them
-- [CI-clock-leap](CI-clock-leap.md): A test failed when the machine's wall clock leapt
-- [CI-crowd](CI-crowd.md): Eight tests failed on a crowded machine, and two old failures did not repeat
-- [CI-early-listing](CI-early-listing.md): A test waited for ever for a fill that had no reason to start
-- [CI-first-probe](CI-first-probe.md): A test's write waited for a first probe as well as its admission
-- [CI-first-source](CI-first-source.md): Six tests needed a lone node to choose the replica's stream
-- [CI-late-callback](CI-late-callback.md): A late callback renewed the mark that a test had voided
-- [CI-piles](CI-piles.md): A test of cookies got the positions of another test
-- [CI-probers](CI-probers.md): The tests of probes lost their sessions when they were slow
-- [CI-silent-successor](CI-silent-successor.md): A test had 2 s to kill a primary
-- [CI-spied-clock](CI-spied-clock.md): A test of the Node.js package took a fake node's reply for a read
-- [CI-late-generator](CI-late-generator.md): CI failed a test of answers because its generator was late
-- [CI-starved-zone](CI-starved-zone.md): A test lost a zone just as its cluster came out of a long stall
+- [CI3](CI3.md): A test of open writers depended on the speed of the machine
+- [CI6](CI6.md): The sandbox killed a member that it was starting
 - [empty-limit](empty-limit.md): A workload's limit with no value was dropped
 - [K11](K11.md): Fault tests that failed, and were left or eased
 - [K13](K13.md): Five tests failed beside 48 busy loops
 - [lucky-flaw](lucky-flaw.md): A test of the simulator's power passed by luck
 - [minority-reload](minority-reload.md): A test of a cut-off node raced with its lease
+- [python-slow-node-test](python-slow-node-test.md): A test of probation counted on its other node being prompt
 - [stand-in-test](stand-in-test.md): A test demanded that a fill outlive what could have been a rollback
 - [W14](W14.md): Seven safety rules had no test, and the bench could pass twice the origin limit
 - [young-count](young-count.md): A test counted records that can expire
