@@ -15,7 +15,7 @@ We cannot list such libraries. Nor can the package tell code that has lost its s
 | **Give the strict part to each other session that a write's result wakes** | Chosen for a queue that runs a write in a stranger's open session. V8's promise hook is on until the promise jobs have run out, and only while another session is open. |
 
 A stray read that is answered with a token counts as a write, or the user could go back. A finished session counts as none, since a socket keeps the context that opened it.
-A stray read is [refused while an open session has a lost write](bugs/J903.md).
+A stray read is [refused while an open request has a lost write](bugs/J903.md).
 
 ## What it costs
 

@@ -30,7 +30,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 | [A lost write went unreported](#a-lost-write-went-unreported) | 98 |
 | [Moves and migrations let rows escape](#moves-and-migrations-let-rows-escape) | 50 |
 | [A write that survived was reported lost](#a-write-that-survived-was-reported-lost) | 74 |
-| [Clients, cookies and decoding](#clients-cookies-and-decoding) | 134 |
+| [Clients, cookies and decoding](#clients-cookies-and-decoding) | 139 |
 | [Rights and secrets](#rights-and-secrets) | 32 |
 | [Writes, migrations or restores were blocked](#writes-migrations-or-restores-were-blocked) | 44 |
 | [Needless refusals, delays and refills](#needless-refusals-delays-and-refills) | 222 |
@@ -562,8 +562,10 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [J817](J817.md): A query's object with private fields failed when wrapped
 - [J901](J901.md): The Node.js middleware broke a hijacked response
 - [J902](J902.md): `writeHeader` sent no token
-- [J903](J903.md): A read that had lost its session hid a lost write
+- [J903](J903.md): A read that had lost its session hid a lost write (open for jobs)
 - [J904](J904.md): A job's session missed a write that a queue ran
+- [J911](J911.md): A stranger was told of a lost write in Node.js (open)
+- [J912](J912.md): A job's lost write refused all reads with no session
 - [joined-watch](joined-watch.md): A Python watch could drop its session's writes
 - [late-cancel](late-cancel.md): A late request to cancel hit the next statement in Node.js
 - [N12](N12.md): After a crash, `Commit` said that a write was on the primary when it was not
@@ -661,6 +663,9 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [Y903](Y903.md): One late packet hid a later write's loss
 - [Y904](Y904.md): The wrapper cancelled the application's statement
 - [Y905](Y905.md): A pool's thread wrote through a view unseen
+- [Y911](Y911.md): A read in a pool's thread hid a lost write (open)
+- [Y912](Y912.md): A `cache.session` block missed a write that a pool ran (open)
+- [Y913](Y913.md): A stranger was told of a lost write in Python (open)
 
 ### Rights and secrets
 

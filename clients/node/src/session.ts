@@ -84,6 +84,11 @@ export class Scope extends Tokens {
     return !this.finished;
   }
 
+  /** Whether it is an open request's session, or one within that. */
+  get isInRequest(): boolean {
+    return (this.isRequest ? this : this.outer)?.isOpen ?? false;
+  }
+
   get isAdrift(): boolean {
     return this.finished && openScopes > 0;
   }

@@ -1,5 +1,6 @@
-// A read that is adrift may be any open session's, so it must not show a row from before a write that one of them has lost.
+// A read that is adrift may be any open request's, so it must not show a row from before a write that one of them has lost.
 // But it may as well be a job's, which has lost nothing. It is therefore refused, and the session is told when its request fails.
+// A job's loss is not heeded: no response would clear it, so the refusals would have no end.
 
 import { performance } from "node:perf_hooks";
 import { cover, isNote } from "./cover.js";
@@ -11,15 +12,16 @@ import { type Answer, Mode, Status } from "./wire.js";
 
 const REASON = "the read has no open session, and may belong to one that has lost a write; run it in its own";
 
+const heeded = () => [...Scope.holders].filter((scope) => scope.isInRequest);
 const losableParts = (scope: Scope) => partsOf(scope.text).filter((part) => !isStrictPart(part) && !isNote(part));
 
-/** Fails if an open session has lost a write on the key's shard. Call it once the row has come, or a failover could fall between the two. */
+/** Fails if a session of an open request has lost a write on the key's shard. Call it once the row has come, or a failover could fall between the two. */
 export async function ruleOutLosses(dispatcher: Dispatcher, key: string, mode: Mode, deadline: number): Promise<void> {
   const ask = (token: string) =>
     new Promise<Answer>((answered, failed) => {
       dispatcher.submit({ mode: mode === Mode.Snapshot ? mode : Mode.Session, key, token, lot: 0, deadline, answered, failed }, performance.now());
     });
-  const all = cover([...new Set([...Scope.holders].flatMap(losableParts))], MAX_BYTES).join(",");
+  const all = cover([...new Set(heeded().flatMap(losableParts))], MAX_BYTES).join(",");
   if (all === "") return;
   if (all.length <= MAX_BYTES) {
     const { status } = await ask(all);
@@ -32,6 +34,6 @@ export async function ruleOutLosses(dispatcher: Dispatcher, key: string, mode: M
     scope.untoldLoss = { sent, next: token };
     return true;
   };
-  const losses = await Promise.all([...Scope.holders].filter((scope) => losableParts(scope).length > 0).map(hasLost));
+  const losses = await Promise.all(heeded().filter((scope) => losableParts(scope).length > 0).map(hasLost));
   if (losses.includes(true)) throw new FreshetError("refused", REASON, key);
 }

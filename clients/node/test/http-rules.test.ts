@@ -108,13 +108,39 @@ test("a read with no session is not told of another's lost write, and does not u
   const stranger = () => outside(() => outcomeOf(cache.get("t:1")));
   const url = await serve(t, behind(cache, async (_, response) => response.end(await stranger())));
   assert.deepEqual(await call(url, OWN), { status: 200, token: OWN, body: "refused" });
+  const inner = () => cache.session(async () => [await stranger(), await outcomeOf(cache.get("t:1")), await stranger()], OWN);
+  assert.equal((await call(await serve(t, behind(cache, async (_, response) => response.end((await inner()).join()))))).body, "refused,write_lost,row");
+});
+
+test("a job's lost write refuses no read that has no session, though a request started the job", async (t) => {
+  const { node, cache } = await lone(t);
+  node.reply = losingOwn;
+  let afterRequest = outside;
+  await call(await serve(t, behind(cache, (_, response) => ((afterRequest = AsyncLocalStorage.snapshot()), response.end()))));
+  const job = () => cache.session(async () => [await outside(() => outcomeOf(cache.get("t:1"))), await outcomeOf(cache.get("t:1"))].join(), OWN);
+  assert.deepEqual([await job(), await afterRequest(job)], ["row,write_lost", "row,write_lost"]);
+});
+
+test("a job whose read has lost its session gets no row before it hears of a lost write", { todo: "journal/bugs/J903.md" }, async (t) => {
+  const { node, cache } = await lone(t);
+  node.reply = losingOwn;
+  const stranger = () => outside(() => outcomeOf(cache.get("t:1")));
   assert.deepEqual(await cache.session(async () => [await stranger(), await outcomeOf(cache.get("t:1")), await stranger()], OWN), ["refused", "write_lost", "row"]);
+});
+
+test("a read that a queue runs in a finished session is not told of that one's lost write", { todo: "journal/bugs/J911.md" }, async (t) => {
+  const { node, cache } = await lone(t);
+  node.reply = losingOwn;
+  const finished = await cache.session(() => AsyncLocalStorage.snapshot(), OWN);
+  const url = await serve(t, behind(cache, async (_, response) => response.end(await finished(() => outcomeOf(cache.get("t:1"))))));
+  assert.equal((await call(url)).body, "row");
 });
 
 test("a session's unreadable token fails no other read", async (t) => {
   const { node, cache } = await lone(t);
   node.reply = ({ token }) => (token.includes(OWN) ? { status: Status.Invalid } : { status: Status.Found, text: "{}" });
-  assert.equal(await cache.session(() => outside(() => outcomeOf(cache.get("t:1"))), OWN), "row");
+  const url = await serve(t, behind(cache, async (_, response) => response.end(await outside(() => outcomeOf(cache.get("t:1"))))));
+  assert.equal((await call(url, OWN)).body, "row");
 });
 
 test("a call of another service that has lost its session hears of a lost write", { todo: "journal/bugs/J903.md" }, async (t) => {
