@@ -20,7 +20,7 @@ At repeatable read, a job attached a partition that had a row of a released buck
 | A table inherits from a cached one, whose `DELETE` reaches it | Nothing | The close or the migration fails |
 | A write after `DROP TRIGGER` | Nothing | The table gets a bar |
 | `DROP TRIGGER` commits during the release's drain | Nothing | The release looks again, and fails |
-| With no event triggers: an attach, or a load with triggers disabled | Nothing until `freshet.publish()` | A mover's writes to released buckets fail until then |
+| With no event triggers: an attach, or a load with triggers disabled | Nothing until `freshet.publish()` | A mover's writes to released buckets fail until then. But [not after a load into an unpartitioned table that ends with `ENABLE ALWAYS`](R912.md) |
 | With no event triggers: a swap | Nothing until `freshet.publish()` | [Step 7 checks for it](unseen-swap.md) |
 
 Rows that leave need no rule. Before the release they change the receipt, and after it they are leftovers.

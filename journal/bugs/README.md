@@ -27,13 +27,13 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 | Kind | Bugs |
 | --- | --- |
 | [Wrong answers, and gaps that could lead to one](#wrong-answers-and-gaps-that-could-lead-to-one) | 252 |
-| [A lost write went unreported](#a-lost-write-went-unreported) | 98 |
-| [Moves and migrations let rows escape](#moves-and-migrations-let-rows-escape) | 50 |
-| [A write that survived was reported lost](#a-write-that-survived-was-reported-lost) | 74 |
+| [A lost write went unreported](#a-lost-write-went-unreported) | 99 |
+| [Moves and migrations let rows escape](#moves-and-migrations-let-rows-escape) | 51 |
+| [A write that survived was reported lost](#a-write-that-survived-was-reported-lost) | 75 |
 | [Clients, cookies and decoding](#clients-cookies-and-decoding) | 139 |
 | [Rights and secrets](#rights-and-secrets) | 32 |
 | [Writes, migrations or restores were blocked](#writes-migrations-or-restores-were-blocked) | 44 |
-| [Needless refusals, delays and refills](#needless-refusals-delays-and-refills) | 222 |
+| [Needless refusals, delays and refills](#needless-refusals-delays-and-refills) | 223 |
 | [Memory, connections and load on the database](#memory-connections-and-load-on-the-database) | 70 |
 | [Settings, marks and membership](#settings-marks-and-membership) | 50 |
 | [Misleading messages and docs](#misleading-messages-and-docs) | 54 |
@@ -350,6 +350,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [R502](R502.md): With no event triggers, most restores of a plain table gave no LOST
 - [R606](R606.md): A dump with neither schema freshet nor comments was restored with no LOST
 - [R703](R703.md): The restore of a table that only look-ups cache could give no `LOST`
+- [R913](R913.md): After an unchecked move, a former owner's seizure hides the loss (open)
 - [reset-log](reset-log.md): No LOST after pg_resetwal had discarded a write
 - [returned-bucket](returned-bucket.md): `rollout` missed a seizure once the bucket had come back
 - [rewound-twin](rewound-twin.md): A twin's lost write gets no `LOST` if that server leads again
@@ -416,6 +417,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [O809](O809.md): A take accepted a copy in an unlogged partition
 - [O903](O903.md): A take after a seizure was taken for a repeat, and compared nothing
 - [O904](O904.md): With no event triggers, a partition that was attached during a move lost its rows
+- [R912](R912.md): A move deletes a row that was loaded with a trigger disabled (open)
 - [overtaken-publish](overtaken-publish.md): One migration published a table that another had made unfit
 - [Q201](Q201.md): A migration sent as one query dropped the row triggers
 - [Q206](Q206.md): Ranges of two types left a table without a bucket test
@@ -481,6 +483,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [R704](R704.md): With no event triggers, a table that was unfit for a while passed for restored
 - [R801](R801.md): A new keeper doubts a quorum whose replicas are cut off
 - [R802](R802.md): With an uncached column, a token lasts for 10 moves, not 15
+- [R914](R914.md): A move that is abandoned beside a migration gives a false LOST (open)
 - [rare-alarms](rare-alarms.md): Two histories gave LOST though no write was lost
 - [returned-log](returned-log.md): A false `LOST` after a log that had been cut short came back (open for tokens with no record)
 - [row-after-lost](row-after-lost.md): A discarded row could follow its `LOST`
@@ -849,6 +852,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [R7](R7.md): Reads stop after Patroni's promotion in strict mode
 - [R901](R901.md): A quorum refused all misses once a commit had waited for 20 s (open for new streams)
 - [R902](R902.md): After a pair had lost its replica, a scout's restart refused all misses (open if the probe reconnects too)
+- [R911](R911.md): Beside a job, a probe's new connection has a primary's misses refused (open)
 - [raced-leave](raced-leave.md): A node that stopped just after etcd had lost its data failed to leave
 - [reload-doubt](reload-doubt.md): Without a superuser's set-up, any reload of PostgreSQL suspends the quorum (open)
 - [repeated-piece](repeated-piece.md): A node that changes streams can ask for a piece of the feed again (open)
