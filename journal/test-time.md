@@ -76,7 +76,7 @@ The Makefile's formulas fell in steps, so on 8 cores four packages' tests ran at
 |---|---|
 | The simulator, its flaws and the linters run at idle priority beside all the tests of real servers | They only compute, and the rest mostly waits. |
 | Four packages at once, with four tests each; nine clusters; three of the other jobs | That leaves about a third of the cores to the simulator. |
-| The end-to-end tests run without the race detector, and the simulator's run under it leaves CI | Those took 129 and 49 processor minutes on 32 cores, of the 280 that 8 cores have in 35 minutes. `make test-race` runs both, and took 11 minutes on 32 cores. |
+| The end-to-end tests run without the race detector, and the simulator's run under it leaves CI | Those took 129 and 49 processor minutes on 32 cores, of the 280 that 8 cores have in 35 minutes. `make test-race` runs both, and took 11 and 22 minutes on two machines of 32 cores. |
 | Every test of real servers has `-count=1`, and 40 minutes | A cached pass could stand in for a run, and a hang would have outlasted CI's limit with no stacks. |
 
 No test was dropped, and no limit in a test changed for this. Only the bench runs alone.

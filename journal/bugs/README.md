@@ -37,7 +37,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 | [Memory, connections and load on the database](#memory-connections-and-load-on-the-database) | 70 |
 | [Settings, marks and membership](#settings-marks-and-membership) | 50 |
 | [Misleading messages and docs](#misleading-messages-and-docs) | 54 |
-| [Tests and rigs](#tests-and-rigs) | 36 |
+| [Tests and rigs](#tests-and-rigs) | 37 |
 
 ### Wrong answers, and gaps that could lead to one
 
@@ -417,10 +417,10 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [O809](O809.md): A take accepted a copy in an unlogged partition
 - [O903](O903.md): A take after a seizure was taken for a repeat, and compared nothing
 - [O904](O904.md): With no event triggers, a partition that was attached during a move lost its rows
-- [R912](R912.md): A move deletes a row that was loaded with a trigger disabled (open)
 - [overtaken-publish](overtaken-publish.md): One migration published a table that another had made unfit
 - [Q201](Q201.md): A migration sent as one query dropped the row triggers
 - [Q206](Q206.md): Ranges of two types left a table without a bucket test
+- [R912](R912.md): A move deletes a row that was loaded with a trigger disabled (open)
 - [renamed-in-a-move](renamed-in-a-move.md): A renamed table took writes in a released bucket
 - [TA3](TA3.md): After a rolled-back savepoint, a write to a new partition or a newly published table was never streamed
 - [take-before-mover](take-before-mover.md): A mover's open delete committed after the take, and the new owner lost the row
@@ -1178,6 +1178,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [CI-monitor-phase](CI-monitor-phase.md): A test took a spot check for a refill
 - [CI-piles](CI-piles.md): A test of cookies got the positions of another test
 - [CI-probers](CI-probers.md): The tests of probes lost their sessions when they were slow
+- [CI-race-session](CI-race-session.md): The upgrade's test stalled under `make test-race`
 - [CI-silent-successor](CI-silent-successor.md): A test had 2 s to kill a primary
 - [CI-spied-clock](CI-spied-clock.md): A test of the Node.js package took a fake node's reply for a read
 - [CI-starved-zone](CI-starved-zone.md): A test lost a zone just as its cluster came out of a long stall
