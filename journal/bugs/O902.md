@@ -13,8 +13,12 @@ For a bucket that seems never to have moved, a lost part of another shard counte
 A part that is known to be lost, and was made after any move on its shard, may be of any bucket. That was already the rule for buckets that have moved.
 A part that is only in doubt still goes by the epoch, or one silent shard would hold up its writers' reads on all the others.
 
+**Still open.** That passed its unit test, but the tester's script still shows the bug. A part is called lost only once its shard has been heard after the read's arrival, so nearly every read meets it in doubt.
+The fix left to try: a read also waits for a doubted part of a shard that has been heard lately. A silent shard then holds up nobody for long. That needs the simulator first.
+
 ## Cost
 On a shard that has taken part in a move, the report of a real loss can come at a read of another shard's key.
 
 ## Test
 `TestALostLogThatHadAMoveMayHaveHadABucketThatSeemsNeverToHaveMoved`.
+`TestAReadWaitsForTheVerdictOnALogThatHadAMove` is expected to fail.

@@ -1,9 +1,11 @@
 package fresh
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -66,23 +68,37 @@ func TestALostLogThatHadAMoveMayHaveHadAnyBucketThatHasMoved(t *testing.T) {
 	}
 }
 
-// Shard 1 took the bucket at epoch 3. Both shards were restored to before that, and another move has taken shard 1 to epoch 3 again.
+// afterAnUndoneMove returns a read of the one bucket, with a write of shard 1. That had taken the bucket at epoch 3. Both shards
+// were restored to before that, and another move has taken shard 1 to epoch 3 again.
+func afterAnUndoneMove(epoch keyspace.Epoch, heard clock.Instant) (*Layout, *Read) {
+	l := nodeOfThreeShards(origin.Owners{}, news{shard: 0, epoch: 1, owned: true}, news{shard: 1}, news{shard: 2})
+	l.Facts[1].Ownership.Epoch = 3
+	restored := viewAfter(writes(1, 100, 90_000), writes(2, 20_000, 30_000))
+	restored.Shard, restored.Horizon = 1, heard
+	l.Shards[1].Store(restored)
+	l.Tables = map[string]*origin.Table{"t": {Table: keyspace.Table{
+		Name: "t", Key: []keyspace.KeyType{keyspace.Int64}, Routing: keyspace.Routing{By: keyspace.Modulo, Buckets: 1},
+	}}}
+	part := token.Part{Shard: 1, Epoch: epoch, Incarnation: token.IncarnationOf(1), Exact: true, Position: wal.Position{Timeline: 1, LSN: 80_000}}
+	return l, &Read{Key: []byte("t:0"), Mode: read.Session, Arrived: arrival, Token: token.Append(nil, []token.Part{part})}
+}
+
 func TestALostLogThatHadAMoveMayHaveHadABucketThatSeemsNeverToHaveMoved(t *testing.T) {
 	for epoch, want := range map[keyspace.Epoch]bool{1: false, 3: true} {
-		l := nodeOfThreeShards(origin.Owners{}, news{shard: 0, epoch: 1, owned: true}, news{shard: 1}, news{shard: 2})
-		l.Facts[1].Ownership.Epoch = 3
-		restored := viewAfter(writes(1, 100, 90_000), writes(2, 20_000, 30_000))
-		restored.Shard = 1
-		l.Shards[1].Store(restored)
-		l.Tables = map[string]*origin.Table{"t": {Table: keyspace.Table{
-			Name: "t", Key: []keyspace.KeyType{keyspace.Int64}, Routing: keyspace.Routing{By: keyspace.Modulo, Buckets: 1},
-		}}}
-		part := token.Part{Shard: 1, Epoch: epoch, Incarnation: token.IncarnationOf(1), Exact: true, Position: wal.Position{Timeline: 1, LSN: 80_000}}
-		_, _, report := l.Demand(l.View(0), &Read{Key: []byte("t:0"), Mode: read.Session, Arrived: arrival, Token: token.Append(nil, []token.Part{part})})
-		if (report != "") != want {
+		l, r := afterAnUndoneMove(epoch, arrival)
+		if _, _, report := l.Demand(l.View(0), r); (report != "") != want {
 			t.Errorf("a lost write of epoch %d gets the report %q", epoch, report)
 		}
 	}
+}
+
+func TestAReadWaitsForTheVerdictOnALogThatHadAMove(t *testing.T) {
+	l, r := afterAnUndoneMove(3, arrival.Add(-100*time.Millisecond))
+	var broken error
+	if _, _, report := l.Demand(l.View(0), r); report == "" && !l.Doubts(l.View(0), r) {
+		broken = errors.New("the read neither waits nor hears of the loss")
+	}
+	knownbug.Expect(t, "O902", broken)
 }
 
 // Run 3 has the first log again. A node that lags would serve the row from before the write, to a token that asked only for the copy.
