@@ -44,7 +44,7 @@ side-by-side = $(AGAIN) --keep-going --jobs=$(1) --output-sync=line $(2)
 in-turn = failed=0; for target in $(1); do \
 	began=$$(date +%s); $(AGAIN) $$target || failed=1; echo "=== $$target took $$(($$(date +%s) - began)) s"; done; exit $$failed
 
-# RACE=-race adds the race detector to all but the end-to-end tests and the simulator, for which there is test-race.
+# RACE=-race adds the race detector to all but the end-to-end tests, the simulator and the bench, for which there is test-race.
 RACE ?=
 # Go's cache of results would not notice a change to a program that a test builds or starts. A hang prints its stacks at the timeout.
 TIMEOUT ?= $(if $(CI),40m,120m)
@@ -80,9 +80,10 @@ test-simulations:
 test-alone: postgres
 	+@$(call in-turn,test-bench)
 
-# What is too slow under the race detector for 8 cores. It takes about 10 minutes on 32.
+# What is too slow under the race detector for 8 cores. It takes 15 to 25 minutes on 32.
 test-race: postgres
 	+@$(call side-by-side,2,test-e2e test-simulator-race) TESTFLAGS='-race $(TESTFLAGS)'
+	+@$(AGAIN) test-bench TESTFLAGS='-race $(TESTFLAGS)'
 
 # Fills Go's cache with what the tests will build, so that no compiler takes the cores from a running server.
 compiled: postgres
@@ -126,7 +127,7 @@ test-surroundings: postgres
 
 # Short runs of the bench. They assert no speed, but a run that keeps time shows the most, so they get the machine to themselves.
 test-bench: postgres
-	$(GO_TEST) -parallel $(CLUSTERS_AT_ONCE) $(RACE) $(TESTFLAGS) ./internal/lab/bench
+	$(GO_TEST) -parallel $(CLUSTERS_AT_ONCE) $(TESTFLAGS) ./internal/lab/bench
 
 # The rules of a read and of a proof, and a few seeds of each simulated fault. Needs no PostgreSQL.
 test-quick:

@@ -79,6 +79,9 @@ The Makefile's formulas fell in steps, so on 8 cores four packages' tests ran at
 | The end-to-end tests run without the race detector, and the simulator's run under it leaves CI | Those took 129 and 49 processor minutes on 32 cores, of the 280 that 8 cores have in 35 minutes. `make test-race` runs both, and took 11 and 22 minutes on two machines of 32 cores. |
 | Every test of real servers has `-count=1`, and 40 minutes | A cached pass could stand in for a run, and a hang would have outlasted CI's limit with no stacks. |
 
+With that, a whole run took 45 minutes, beside some other work: 10 for the packages, 15 end to end and 6 for the other jobs, while the simulator took 32 and then its flaws 8; and 4 for the bench, which [has since left the race detector](bugs/CI-swamped-bench.md).
+The cores were busy until the bench, so the aim of 35 minutes needs less work, and not more overlap. The simulator alone takes about 50 processor minutes.
+
 No test was dropped, and no limit in a test changed for this. Only the bench runs alone.
 We expected to have to set aside the tests that allow no refusal, and the one with 300 readers. But two runs of the end-to-end tests at a load average of 30 to 140 failed only once, by [a fault of the rig](bugs/CI-etcd-port.md).
 Nor did those runs repeat the five failures that an earlier one had at a load average of 50, under the race detector. Their causes are still unknown.

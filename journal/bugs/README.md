@@ -37,7 +37,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 | [Memory, connections and load on the database](#memory-connections-and-load-on-the-database) | 70 |
 | [Settings, marks and membership](#settings-marks-and-membership) | 50 |
 | [Misleading messages and docs](#misleading-messages-and-docs) | 54 |
-| [Tests and rigs](#tests-and-rigs) | 37 |
+| [Tests and rigs](#tests-and-rigs) | 38 |
 
 ### Wrong answers, and gaps that could lead to one
 
@@ -1182,6 +1182,7 @@ The kinds are model-labelled, by the words of each title, so a bug of two kinds 
 - [CI-silent-successor](CI-silent-successor.md): A test had 2 s to kill a primary
 - [CI-spied-clock](CI-spied-clock.md): A test of the Node.js package took a fake node's reply for a read
 - [CI-starved-zone](CI-starved-zone.md): A test lost a zone just as its cluster came out of a long stall
+- [CI-swamped-bench](CI-swamped-bench.md): A test of the bench was swamped on 8 cores
 - [CI10](CI10.md): A test could not listen again on the port of a node that it had closed
 - [CI12](CI12.md): A test of held rows raced with the pipeline that it had sent
 - [CI14](CI14.md): The simulator's replicas reconnected without new processes
